@@ -13,7 +13,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(nodes=6).start().healthy()
+    c = Cluster().plan(nodes=6).start().await_healthy()
     publisher, content = Publisher(c, "provider"), hashes("content", 5000)
     ad = publisher.publish("content", content)
     names = {n["name"] for n in c.status()["map"]["groups"][1]["nodes"]}

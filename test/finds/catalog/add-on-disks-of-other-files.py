@@ -12,33 +12,31 @@ With FREE=0 the disks are full before the nodes have made their reserves, so the
 
 import random
 
-from blocks import json_announce
-from hx import *
-from ipni import Chain, Server
+from rig import *
 
 private_namespaces()
 FREE = int(os.environ.get("FREE", "70"))
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(nodes=3, member_flags=["--format", "ipni"])
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(nodes=3, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True)
     for p in c.nodes:
         c.small_disk(p, 256)
-    c.start()
+    c.start().await_healthy()
     for p in c.nodes:
         p.signal(signal.SIGSTOP)  # so that it does not see the disk half filled
         with open(p.dir + "/other-files", "wb") as f:
             os.posix_fallocate(f.fileno(), 0, shutil.disk_usage(p.dir).free - (FREE << 20))
         p.signal(signal.SIGCONT)
     for _ in range(3):
-        c.node().start()
+        c.add_node().start()
     chain, rng = Chain(), random.Random(1)
     server = Server(chain, c.take_port())
 
     def publish(count: int, seconds: float) -> bool:
         chain.ad(rng.randbytes(64), [b"\x12\x20" + rng.randbytes(32) for _ in range(count)])
         request(c.workers[0].url + "/announce", *json_announce(chain.head, server.multiaddr()))
-        return until(lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head))[1], seconds)
+        return until(lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head), timeout=2)[1], seconds)
 
     def show(when: str) -> None:
         say(when, "free MiB:", [shutil.disk_usage(p.dir).free >> 20 for p in c.nodes[:3]])
@@ -49,10 +47,10 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     while publish(20_000, 12) and not CONTROL:
         pass
     show("before the order;")
-    say("group add ->", c.admin("group", "add"))
+    say("group add ->", c.admin("group", "add", check=False).outcome)
     time.sleep(20)
     goes_on = publish(20_000, 30)
-    ready = until(lambda: sum(get(p.url + "/ready")[0] == 200 for p in c.nodes[:3]) >= 2, 10)
+    ready = until(lambda: sum(fetch(p.url + "/ready", timeout=2)[0] == 200 for p in c.nodes[:3]) >= 2, 10)
     show("at the end;")
     return not (goes_on and ready), "an addition is acknowledged: %s; most of the old group is ready: %s" % (bool(goes_on), bool(ready))
 

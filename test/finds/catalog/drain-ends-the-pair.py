@@ -8,16 +8,16 @@ CONTROL=1 leaves out the drain.
 """
 
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan(nodes=6).start()
-    cids = [hx.cid(str(i)) for i in range(400000)]
-    if not c.publish("content", cids, timeout=60):
-        raise hx.SetupFailed(c.last_publish)
+def scenario():
+    c = Cluster().plan(nodes=6, cache=64, patience=90, own_gids=True).start().await_healthy()
+    cids = [cid_of(str(i)) for i in range(400000)]
+    if not c.publish_cids("content", cids, timeout=60, check=False):
+        raise SetupFailed(c.last_publish)
     by_name = {n.name: n for n in c.nodes}
     staying, leaving = ([by_name[n["name"]] for n in g["nodes"]] for g in c.status()["map"]["groups"])
     leaving[0].kill()
@@ -27,23 +27,23 @@ def scenario(c):
         + "".join("meta skgid %d tcp dport %d limit rate over 1/second drop\n" % (a.gid, b.mesh_port) for a in staying for b in leaving)
         + "}\n}\n"
     )
-    if not hx.CONTROL:
-        hx.say(c.must("group", "drain", "2"))
+    if not CONTROL:
+        say(c.admin("group", "drain", "2").text)
     time.sleep(6)
-    if not hx.CONTROL and not c.status()["moving"]:
-        raise hx.SetupFailed("the move was too quick")
+    if not CONTROL and not c.status()["moving"]:
+        raise SetupFailed("the move was too quick")
     alive = [n for n in c.nodes if n.running()]
-    before = c.count(cids[:200], nodes=alive)
-    hx.say("with the catalog (found, absent, failed):", before)
+    before = c.tally(cids[:200], via=alive)
+    say("with the catalog (found, absent, failed):", before)
     for m in c.members:
         m.kill()
     c.nft("delete table inet slow\n")
     time.sleep(5)
-    after = c.count(cids[:200], nodes=alive)
-    hx.say("without it:", after, "; /ready:", [n.why()[:70] for n in leaving[1:]])
+    after = c.tally(cids[:200], via=alive)
+    say("without it:", after, "; /ready:", [n.why()[:70] for n in leaving[1:]])
     if before[0] != 200:
-        raise hx.SetupFailed("lookups failed while the catalog was up")
+        raise SetupFailed("lookups failed while the catalog was up")
     return after[0] != 200, "without the catalog, %d of 200 lookups failed" % after[2]
 
 
-hx.main(scenario)
+main(scenario)

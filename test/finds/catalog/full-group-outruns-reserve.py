@@ -16,25 +16,23 @@ the whole backlog to reach the map. The new group copies only from nodes that ar
 
 import random
 
-from blocks import Cid, json_announce
-from hx import *
-from ipni import Chain, Server
+from rig import *
 
 private_namespaces()
 MIB, MODE = int(os.environ.get("MIB", "256")), os.environ.get("MODE", "add")
 EACH = 100_000  # hashes in an advertisement, which take 6 MiB in each group
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"])
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"], cache=64, patience=90, own_gids=True)
     small = c.nodes[3:]
     for p in c.nodes:
         c.small_disk(p, MIB if p in small else 4 * MIB)
-    c.start()
+    c.start().await_healthy()
     if {n["name"] for n in c.status()["map"]["groups"][1]["nodes"]} != {p.name for p in small}:
         raise SetupFailed("the small disks are not in one group")
     for _ in range(3):
-        c.small_disk(c.node(), 4 * MIB)
+        c.small_disk(c.add_node(), 4 * MIB)
         c.nodes[-1].start()
     chain, rng = Chain(), random.Random(1)
     server = Server(chain, c.take_port())
@@ -46,11 +44,11 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         return [str(Cid(b"\x01\x55" + h)) for h in content[:200]]
 
     def acknowledged() -> bool:
-        return '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head))[1]
+        return '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head), timeout=2)[1]
 
     def show(when: str) -> None:
         s, free = c.status(), [shutil.disk_usage(p.dir).free >> 20 for p in small]
-        say(when, "free MiB:", free, "entries:", [n.get("entries", 0) for n in s["nodes"]], "found, absent, failed:", c.count(sample))
+        say(when, "free MiB:", free, "entries:", [n.get("entries", 0) for n in s["nodes"]], "found, absent, failed:", c.tally(sample))
         for problem in s.get("problems") or []:
             say("   ", problem.replace(c.root, "")[:300])
 
@@ -65,13 +63,13 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     show("before the order;")
     for order in [["add"]] if MODE == "add" else [["replace", p.name] for p in small]:
         try:
-            say("group", *order, "->", c.admin("group", *order, "--wait", timeout=30))
+            say("group", *order, "->", c.admin("group", *order, "--wait", timeout=30, check=False).outcome)
         except subprocess.TimeoutExpired:
             say("group", *order, "has not ended after 30 s")
             break
     cured = until(acknowledged, 30)
     show("at the end;")
-    return not cured, "%s; found, absent, failed: %s" % ("all is acknowledged" if cured else "nothing is acknowledged", c.count(sample))
+    return not cured, "%s; found, absent, failed: %s" % ("all is acknowledged" if cured else "nothing is acknowledged", c.tally(sample))
 
 
 main(scenario)

@@ -9,35 +9,35 @@ CONTROL=1 gives the nodes 512 MiB.
 
 import subprocess
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan()
+def scenario():
+    c = Cluster().plan(cache=64, patience=90, own_gids=True)
     for n in c.nodes:
-        c.small_disk(n, 512 if hx.CONTROL else 58)
-    c.start()
-    batches = [[hx.cid("%d/%d" % (i, j)) for j in range(50000)] for i in range(46)]
+        c.small_disk(n, 512 if CONTROL else 58)
+    c.start().await_healthy()
+    batches = [[cid_of("%d/%d" % (i, j)) for j in range(50000)] for i in range(46)]
     acknowledged, last = [], time.time()
     for i, cids in enumerate(batches):
-        if not c.publish("c%d" % i, cids, timeout=10):
+        if not c.publish_cids("c%d" % i, cids, timeout=10, check=False):
             break
         acknowledged.append(cids[:40])
         last = time.time()
-    hx.say(len(acknowledged), "advertisements were acknowledged; status:", [p[:60] for p in c.problems()])
+    say(len(acknowledged), "advertisements were acknowledged; status:", [p[:60] for p in c.problems()])
     while True:
-        first, newest = (c.count(cids, flags=["--timeout", "3s"]) for cids in (acknowledged[0], acknowledged[-1]))
+        first, newest = (c.tally(cids, flags=["--timeout", "3s"]) for cids in (acknowledged[0], acknowledged[-1]))
         if first[0] == newest[0] == 40:
             return False, "all that was acknowledged can be looked up"
         if time.time() - last > 60:
             for n in c.nodes:
                 subprocess.run(["mount", "-o", "remount,size=512m", n.dir], check=True)
             time.sleep(4)
-            hx.say("with larger disks:", c.count(acknowledged[-1]))
+            say("with larger disks:", c.tally(acknowledged[-1]))
             return True, "60 s after its acknowledgement, (found, absent, failed) is %s for the last advertisement and %s for the first" % (newest, first)
         time.sleep(5)
 
 
-hx.main(scenario)
+main(scenario)

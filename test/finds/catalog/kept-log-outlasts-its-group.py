@@ -12,9 +12,7 @@ Cause: only a Publication moves the log's start (oldestNeeded in catalog/publish
 
 import random
 
-from blocks import json_announce
-from hx import *
-from ipni import Chain, Server
+from rig import *
 
 private_namespaces()
 MIB, BUSY = 1024, os.environ.get("MODE") == "busy"
@@ -22,19 +20,19 @@ MIB, BUSY = 1024, os.environ.get("MODE") == "busy"
 OUTAGE = int(os.environ.get("OUTAGE", "135"))
 
 
-def leave_free(p: Proc, mib: int) -> None:
+def leave_free(p: Process, mib: int) -> None:
     """Fills a member's disk with another file, until so much is left."""
     size = shutil.disk_usage(p.dir).free - (mib << 20)
     if size > 0:
         subprocess.run(["fallocate", "-l", str(size), os.path.join(os.path.dirname(p.dir), "other-%d" % mib)], check=True)
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"])
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"], cache=64, patience=90, own_gids=True)
     for p in c.members:
         c.small_disk(p, MIB)
         p.dir += "/member"
-    c.start()
+    c.start().await_healthy()
     for p in c.members:
         leave_free(p, MIB // 16 + 100)
     chain, rng = Chain(), random.Random(1)
@@ -45,7 +43,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         request(c.workers[0].url + "/announce", *json_announce(chain.head, server.multiaddr()), timeout=1)
 
     def acknowledged(ad: object) -> bool:
-        return '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, ad))[1]
+        return '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (c.workers[0].url, ad), timeout=2)[1]
 
     def free() -> list[int]:
         return [shutil.disk_usage(p.dir).free >> 20 for p in c.members]
@@ -58,7 +56,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         publish(100_000)
     last = chain.head
     if not until(lambda: "nearly full" in str(c.problems()), 90, 1):
-        raise SetupFailed("additions do not wait, with %s MiB free: %s" % (free(), c.admin("status")[1]))
+        raise SetupFailed("additions do not wait, with %s MiB free: %s" % (free(), c.admin("status", check=False).text))
     time.sleep(OUTAGE)
     for p in c.members if BUSY else []:
         leave_free(p, MIB // 32 - 8)
@@ -68,7 +66,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     wait("the group to be whole", lambda: all(p.ready() for p in down) and "degraded" not in str(c.problems()), 60, 1)
     say("the group is whole again; the members have", free(), "MiB free")
     if CONTROL:
-        c.must("content", "deny", cids("unrelated", 1)[0])
+        c.admin("content", "deny", cids("unrelated", 1)[0])
     began = time.time()
     resumed = until(lambda: BUSY and publish(1) or acknowledged(last), int(os.environ.get("WATCH", "75")), 1)
     say("status:", *c.problems() or ["Healthy"])

@@ -7,34 +7,34 @@ CONTROL=1 cuts the leader from both live nodes, which is a worse fault: then the
 """
 
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan().start()
-    if not c.publish("first", [hx.cid("first")]):
-        raise hx.SetupFailed(c.last_publish)
+def scenario():
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    if not c.publish_cids("first", [cid_of("first")], check=False):
+        raise SetupFailed(c.last_publish)
     c.nodes[2].kill()
     time.sleep(5)
-    if not c.publish("second", [hx.cid("second")]):
-        raise hx.SetupFailed(c.last_publish)
+    if not c.publish_cids("second", [cid_of("second")], check=False):
+        raise SetupFailed(c.last_publish)
     leader = c.leader()
-    for node in c.nodes[:2] if hx.CONTROL else c.nodes[:1]:
+    for node in c.nodes[:2] if CONTROL else c.nodes[:1]:
         c.cut(leader, node)
-        hx.say("cut the link between the leader", leader.mesh, "and", node.name)
+        say("cut the link between the leader", leader.mesh, "and", node.name)
     began = time.time()
-    acknowledged = c.publish("third", [hx.cid("third")], timeout=60)
+    acknowledged = c.publish_cids("third", [cid_of("third")], timeout=60, check=False)
     took = time.time() - began
-    hx.say("the leader is now", c.leader().mesh, "; status:", c.problems())
+    say("the leader is now", c.leader().mesh, "; status:", c.problems())
     if acknowledged:
         return False, "acknowledged %.1f s after the cut" % took
     leader.kill()
     began = time.time()
-    cured = c.publish(None, timeout=30)
-    hx.say("after killing that leader: acknowledged =", cured, "in %.1f s" % (time.time() - began))
+    cured = c.publish_cids(None, timeout=30, check=False)
+    say("after killing that leader: acknowledged =", cured, "in %.1f s" % (time.time() - began))
     return True, "nothing was acknowledged for %.0f s, and the leader kept the lead" % took
 
 
-hx.main(scenario)
+main(scenario)

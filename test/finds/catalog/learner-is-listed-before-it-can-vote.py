@@ -7,18 +7,18 @@ MODE=replace: the same with `catalog replace`, which reports success although th
 CONTROL=1: no link is cut and, in the default mode, no member is dead.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 MODE = os.environ.get("MODE", "add")
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan().start()
-    c.must_publish("content", cids("content", 50))
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("content", cids("content", 50))
     leader = c.leader()
     old, follower = (m for m in c.members if m is not leader)
-    c.members.append(new := c.member())
+    c.members.append(new := c.add_member())
     if MODE != "add" or not CONTROL:
         old.kill()
     if MODE != "add" and not CONTROL:
@@ -27,15 +27,19 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     time.sleep(7)
     order = ["replace", old.mesh] if MODE == "replace" else ["add"]
     command = spawn([HUSHDEX, "catalog", *order, new.mesh, "--catalog", c.catalog(), "--credentials", c.credentials], c.root + "/command.log")
-    c.others.append(command)
+    c.children.append(command)
     waits: list[float] = []
     while sum(waits) < 12:
         began, name = time.time(), "later-%d" % len(waits)
-        c.publish(name, cids(name, 3), timeout=20)
+        c.publish_cids(name, cids(name, 3), timeout=20, check=False)
         waits.append(time.time() - began)
     say("the new member says:", new.why())
     seen = "the longest wait for an acknowledgement was %.1f s; the command's exit status is %s, and the new member is %sready"
-    return max(waits) > (15 if MODE == "cut" else 4) or command.poll() == 0 and not new.ready(), seen % (max(waits), command.poll(), "" if new.ready() else "not ")
+    return max(waits) > (15 if MODE == "cut" else 4) or command.poll() == 0 and not new.ready(), seen % (
+        max(waits),
+        command.poll(),
+        "" if new.ready() else "not ",
+    )
 
 
 main(scenario)

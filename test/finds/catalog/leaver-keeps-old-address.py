@@ -9,24 +9,29 @@ CONTROL=1: it is restarted at its old address.
 Cause: movedNodes (catalog/reshape) looks only at Group.Nodes, and not at Group.Leavers. So does Peers.Entries (replica/repair).
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(member_flags=["--format", "ipni", "--log-retention", "1", "--outlast", "10s"]).start()
+def scenario() -> tuple[bool, str]:
+    c = (
+        Cluster()
+        .plan(member_flags=["--format", "ipni", "--log-retention", "1", "--outlast", "10s"], cache=64, patience=90, own_gids=True)
+        .start()
+        .await_healthy()
+    )
     content = cids("content", 200)
-    c.must_publish("content", content)
+    c.publish_cids("content", content)
     for i in range(6):  # The log no longer reaches back to its start, as in any index but a new one.
-        c.must_publish("%064d" % i, cids("later %d" % i, 40000))
+        c.publish_cids("%064d" % i, cids("later %d" % i, 40000))
     leaver, *others = c.nodes
-    spare = c.node()
+    spare = c.add_node()
     for p in leaver, *others:  # This stands for a copy that takes a while.
         c.cut(spare, p)
     spare.start()
-    wait("the replacement", lambda: c.admin("group", "replace", leaver.name)[0] == 0, 30, 0.5)
-    c.must_publish("after", cids("after", 1))
+    wait("the replacement", lambda: c.admin("group", "replace", leaver.name, check=False).returncode == 0, 30, 0.5)
+    c.publish_cids("after", cids("after", 1))
     for p in c.nodes[:3]:
         p.stop()
     for p in others:
@@ -39,7 +44,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     whole = until(lambda: all(p.ready() for p in [spare, *others]), 40, 0.5)
     say("status:", *c.problems() or ["Healthy"])
     say([n for n in c.status()["nodes"] if n["name"] == leaver.name])
-    return not whole, "found, absent, failed: %s" % (c.count(content),)
+    return not whole, "found, absent, failed: %s" % (c.tally(content),)
 
 
 main(scenario)

@@ -8,9 +8,9 @@ CONTROL=1 leaves all three members up.
 
 import os
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 RETENTION, DISK = 16, 128
 
 
@@ -25,26 +25,26 @@ def log_mib(member):
     return total / 2**20
 
 
-def scenario(c):
-    c.plan(member_flags=["--log-retention", str(RETENTION)])
+def scenario():
+    c = Cluster().plan(member_flags=["--log-retention", str(RETENTION)], cache=64, patience=90, own_gids=True)
     for m in c.members:
         c.small_disk(m, DISK)
-    c.start()
+    c.start().await_healthy()
     leader = c.leader()
-    if not hx.CONTROL:
+    if not CONTROL:
         next(m for m in c.members if m is not leader).kill()
     most = 0
     for i in range(45):
-        acknowledged = c.publish("c%d" % i, [hx.cid("%d/%d" % (i, j)) for j in range(100000)], timeout=30)
+        acknowledged = c.publish_cids("c%d" % i, [cid_of("%d/%d" % (i, j)) for j in range(100000)], timeout=30, check=False)
         size = log_mib(leader)
         most = max(most, size)
         if i % 5 == 4 or not acknowledged:
-            hx.say("%d00,000 hashes: the leader's log takes %.0f MiB" % (i + 1, size))
+            say("%d00,000 hashes: the leader's log takes %.0f MiB" % (i + 1, size))
         if not acknowledged:
-            hx.say("status:", c.problems())
+            say("status:", c.problems())
             return True, "the log reached %.0f MiB with --log-retention %d, filled a disk of %d MiB, and ingestion stopped" % (most, RETENTION, DISK)
         time.sleep(0.5)
     return most > 2 * RETENTION + 32, "the log took at most %.0f MiB with --log-retention %d" % (most, RETENTION)
 
 
-hx.main(scenario)
+main(scenario)

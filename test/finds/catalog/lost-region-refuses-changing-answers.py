@@ -12,40 +12,41 @@ Cause: that leader must first wait out the lost node's lease, which took longer 
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from hx import *
+from rig import *
 from regions import move_away
 
 private_namespaces()
 RTT = float(os.environ.get("RTT", "0.12"))
 
 
-def questions(node: Proc) -> list[str]:
-    return re.findall(r"questions_total (\d+)", get(node.url + "/metrics")[1])
+def questions(node: Process) -> list[str]:
+    return re.findall(r"questions_total (\d+)", fetch(node.url + "/metrics", timeout=2)[1])
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan()
-    front = c.add("front", "front")
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(cache=64, patience=90, own_gids=True)
+    front = c.add("front", name="front")
+    front.cache = None
     for region in zip(c.members[:2], c.nodes):
         move_away(c, list(region), RTT)
-    c.start()
+    c.start().await_healthy()
     content = cids("content", 20)
-    c.must_publish("content", content)
+    c.publish_cids("content", content)
     time.sleep(15)  # The members measure their distances.
     leader = c.leader()
     lost = c.nodes[c.members.index(leader)]
     left = [p for p in c.nodes if p is not lost]
     results, reading = [], True
 
-    def read(name: str, servers: list[Proc]) -> None:
+    def read(name: str, servers: list[Process]) -> None:
         while reading:
             began = time.time()
-            results.append((name, c.count(content, nodes=servers)[0] == len(content), round(time.time() - began, 1)))
+            results.append((name, c.tally(content, via=servers)[0] == len(content), round(time.time() - began, 1)))
 
     def move() -> None:
         for port in range(4001, 4020):
             if reading:
-                c.publish("later", cids(str(port), 1), addr="/dns4/elsewhere.example/tcp/%d" % port)
+                c.publish_cids("later", cids(str(port), 1), addr="/dns4/elsewhere.example/tcp/%d" % port, check=False)
 
     with ThreadPoolExecutor() as pool:
         try:

@@ -9,46 +9,46 @@ FULL=1 (needs root) fills that follower's disk instead of killing it, which need
 
 import os
 import time
-import hx
+from rig import *
 
 FULL = os.environ.get("FULL") == "1"
 if FULL:
-    hx.private_namespaces()
+    private_namespaces()
 
 
 def fill(c, member):
     disk = os.statvfs(member.dir)
     with open(os.path.join(member.dir, "filler"), "wb") as f:
         os.posix_fallocate(f.fileno(), 0, disk.f_bavail * disk.f_frsize)
-    if not c.publish("large", [hx.cid(str(i)) for i in range(100000)]):
-        raise hx.SetupFailed(c.last_publish)
-    hx.wait("the member to find its disk full", lambda: "cannot write" in member.why(), 10)
+    if not c.publish_cids("large", [cid_of(str(i)) for i in range(100000)], check=False):
+        raise SetupFailed(c.last_publish)
+    wait("the member to find its disk full", lambda: "cannot write" in member.why(), 10)
     time.sleep(6)
 
 
-def scenario(c):
-    c.plan()
+def scenario():
+    c = Cluster().plan(cache=64, patience=90, own_gids=True)
     for m in c.members if FULL else []:
         c.small_disk(m, 128)
-    c.start()
-    if not c.publish("first", [hx.cid("first")]):
-        raise hx.SetupFailed(c.last_publish)
+    c.start().await_healthy()
+    if not c.publish_cids("first", [cid_of("first")], check=False):
+        raise SetupFailed(c.last_publish)
     leader = c.leader()
     dead, old = (m for m in c.members if m is not leader)
-    new = c.member()
-    new.start(c.catalog([leader, dead, new]))
+    new = c.add_member()
+    new.start(catalog=c.catalog([leader, dead, new]))
     time.sleep(1)
     if FULL:
         fill(c, dead)
     else:
         dead.kill()
-        time.sleep(6 if hx.CONTROL else 2)
-    if not (FULL and hx.CONTROL):
-        hx.say("catalog replace:", c.admin("catalog", "replace", old.mesh, new.mesh))
-    if hx.wait("", lambda: c.publish("second", [hx.cid("second")], timeout=10), 30, needed=False):
+        time.sleep(6 if CONTROL else 2)
+    if not (FULL and CONTROL):
+        say("catalog replace:", c.admin("catalog", "replace", old.mesh, new.mesh, check=False).outcome)
+    if wait("", lambda: c.publish_cids("second", [cid_of("second")], timeout=10, check=False), 30, needed=False):
         return False, "the catalog goes on"
-    hx.say("status:", c.admin("status")[1].splitlines()[:3])
+    say("status:", c.admin("status", check=False).text.splitlines()[:3])
     return True, "three sound members run, and nothing has been acknowledged for 30 s"
 
 
-hx.main(scenario)
+main(scenario)

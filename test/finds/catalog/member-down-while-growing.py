@@ -6,34 +6,34 @@ CONTROL=1 stops the member only after the catalog has grown.
 """
 
 import time
-import hx
+from rig import *
 
 
-def scenario(c):
-    c.plan().start()
-    if not c.publish("first", [hx.cid("first")]):
-        raise hx.SetupFailed(c.last_publish)
+def scenario():
+    c = Cluster().plan(cache=64, patience=90).start().await_healthy()
+    if not c.publish_cids("first", [cid_of("first")], check=False):
+        raise SetupFailed(c.last_publish)
     leader = c.leader()
     absent = next(m for m in c.members if m is not leader)
-    if not hx.CONTROL:
+    if not CONTROL:
         absent.kill()
     for _ in range(2):
-        new = c.member()
-        new.start(c.catalog(c.members + [new]))
+        new = c.add_member()
+        new.start(catalog=c.catalog(c.members + [new]))
         time.sleep(7)
-        hx.say(c.must("catalog", "add", new.mesh))
+        say(c.admin("catalog", "add", new.mesh).text)
         c.members.append(new)
-    if not c.publish("second", [hx.cid("second")]):
-        raise hx.SetupFailed(c.last_publish)
+    if not c.publish_cids("second", [cid_of("second")], check=False):
+        raise SetupFailed(c.last_publish)
     absent.kill()
     for attempt in range(3):
         absent.start()
-        hx.wait("", lambda: absent.ready() or not absent.running(), 20, needed=False)
+        wait("", lambda: absent.ready() or not absent.running(), 20, needed=False)
         if absent.ready():
             return False, "the member started with the new list and caught up"
-        hx.say("exit status", absent.child.poll(), ":", absent.tail(1))
+        say("exit status", absent.child.poll(), ":", absent.tail(1))
         absent.kill()
     return True, "the member exits at every start with the new list"
 
 
-hx.main(scenario)
+main(scenario)

@@ -8,43 +8,43 @@ CONTROL=1 restarts it with its present disk.
 
 import shutil
 import time
-import hx
+from rig import *
 
 
 def replace(c, old):
-    new = c.member()
+    new = c.add_member()
     members = [new if m is old else m for m in c.members]
-    new.start(c.catalog(members))
-    hx.wait("the replacement", lambda: c.admin("catalog", "replace", old.mesh, new.mesh)[0] == 0, 20)
+    new.start(catalog=c.catalog(members))
+    wait("the replacement", lambda: c.admin("catalog", "replace", old.mesh, new.mesh, check=False).returncode == 0, 20)
     c.members = members
     old.stop()
     c.workers[0].stop()
     c.workers[0].start()
-    hx.wait("Healthy", c.healthy, 30)
+    wait("Healthy", c.healthy, 30)
 
 
-def scenario(c):
-    c.plan().start()
+def scenario():
+    c = Cluster().plan(cache=64, patience=90).start().await_healthy()
     kept = c.members[0]
     replace(c, c.members[1])
-    if not c.publish("first", [hx.cid("first")]):
-        raise hx.SetupFailed(c.last_publish)
+    if not c.publish_cids("first", [cid_of("first")], check=False):
+        raise SetupFailed(c.last_publish)
     kept.stop()
     shutil.copytree(kept.dir, kept.dir + ".old")
     kept.start()
-    hx.wait("Healthy", c.healthy, 30)
+    wait("Healthy", c.healthy, 30)
     for old in c.members[1:]:
         replace(c, old)
     kept.kill()
-    if not hx.CONTROL:
+    if not CONTROL:
         kept.wipe()
         shutil.copytree(kept.dir + ".old", kept.dir)
     time.sleep(3)
     kept.start()
-    if hx.wait("", kept.ready, 60, needed=False):
+    if wait("", kept.ready, 60, needed=False):
         return False, "the member caught up"
-    hx.say("the members are", c.catalog(), "; status:", c.problems())
+    say("the members are", c.catalog(), "; status:", c.problems())
     return True, "after 60 s its /ready says: " + kept.why()
 
 
-hx.main(scenario)
+main(scenario)

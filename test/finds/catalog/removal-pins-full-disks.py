@@ -12,23 +12,21 @@ Since 8c509ed6 that lasts 70 s, not 10. The view pins every file, so merges take
 
 import random
 
-from blocks import hashes, json_announce
-from hx import *
-from ipni import Chain, Server
+from rig import *
 
 private_namespaces()
 MIB, EVERY, ROUNDS = 128, 25, 4
 BATCH = 1000 if CONTROL else 3000
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"])
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"], cache=64, patience=90, own_gids=True)
     small = c.nodes[3:]
     for p in c.nodes:
         c.small_disk(p, MIB if p in small else 4 * MIB)
-    c.start()
+    c.start().await_healthy()
     for _ in range(3):
-        c.small_disk(c.node(), 4 * MIB)
+        c.small_disk(c.add_node(), 4 * MIB)
         c.nodes[-1].start()
     bulk, other, rng = Chain(), Chain(), random.Random(1)
     servers = {chain: Server(chain, c.take_port()) for chain in (bulk, other)}
@@ -37,7 +35,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         request(c.workers[0].url + "/announce", *json_announce(chain.head, servers[chain].multiaddr()))
 
     def acknowledged(chain: Chain) -> bool:
-        return '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head))[1]
+        return '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head), timeout=2)[1]
 
     def add() -> None:
         bulk.ad(rng.randbytes(64), [b"\x12\x20" + rng.randbytes(32) for _ in range(100_000)])
@@ -60,7 +58,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     remove(0)
     until(lambda: acknowledged(other), 5)
     add()
-    say("free MiB:", free(), "group add ->", c.admin("group", "add", "--wait", timeout=60))
+    say("free MiB:", free(), "group add ->", c.admin("group", "add", "--wait", timeout=60, check=False).outcome)
     began, later = time.time(), []
 
     def takes_additions() -> bool:

@@ -6,9 +6,7 @@ MODE=small: they are small. CONTROL=1: format compact, which has no tombstones.
 MODE=full: the disks fill until a majority can log nothing, which also happens by chance. No removal can then be logged either.
 """
 
-from blocks import hashes, json_announce, varint
-from hx import *
-from ipni import Chain, Server
+from rig import *
 
 private_namespaces()
 MIB, BATCH, SMALL = 96, 2000, os.environ.get("MODE") == "small"
@@ -17,17 +15,17 @@ SIZE = 150 if SMALL else 1000
 METADATA = varint(0x300001) + varint(SIZE) + b"x" * SIZE
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(member_flags=["--format", "compact" if CONTROL else "ipni"])
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(member_flags=["--format", "compact" if CONTROL else "ipni"], cache=64, patience=90, own_gids=True)
     for p in c.nodes:
         c.small_disk(p, MIB)
-    c.start()
+    c.start().await_healthy()
     remover, filler = Chain(), Chain()
     servers = {chain: Server(chain, c.take_port()) for chain in (remover, filler)}
 
     def publish(chain: Chain, seconds: float) -> bool:
         request(c.workers[0].url + "/announce", *json_announce(chain.head, servers[chain].multiaddr()))
-        return until(lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head))[1], seconds)
+        return until(lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head), timeout=2)[1], seconds)
 
     def free() -> list[int]:
         return [shutil.disk_usage(p.dir).free >> 20 for p in c.nodes]
@@ -52,7 +50,12 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     filler.ad(b"last", hashes("last", 100))
     relieved = publish(filler, 200)
     return not relieved, "%d removals took %.0f s, and an addition %s after %.0f s; free MiB: %s" % (
-        count, removed, "was acknowledged" if relieved else "still waits", time.time() - began, free())
+        count,
+        removed,
+        "was acknowledged" if relieved else "still waits",
+        time.time() - began,
+        free(),
+    )
 
 
 main(scenario)

@@ -14,25 +14,25 @@ CONTROL=1 gives them one after another with --wait.
 import os
 import threading
 import time
-import hx
+from rig import *
 
 IN_TURN = os.environ.get("IN_TURN") == "1"
 
 
-def scenario(c):
-    c.plan(nodes=6 if IN_TURN else 3).start()
+def scenario():
+    c = Cluster().plan(nodes=6 if IN_TURN else 3, cache=64, patience=90).start().await_healthy()
     for _ in range(3):
-        c.node().start()
-    old = [hx.cid("old%d" % i) for i in range(50000)]
-    if not c.publish("old", old):
-        raise hx.SetupFailed(c.last_publish)
+        c.add_node().start()
+    old = [cid_of("old%d" % i) for i in range(50000)]
+    if not c.publish_cids("old", old, check=False):
+        raise SetupFailed(c.last_publish)
     stop = threading.Event()
 
     def ingest(provider):
         i = 0
         while not stop.is_set():
             i += 1
-            c.publish("c%d" % i, [hx.cid(provider + str(i))], provider=provider, timeout=3)
+            c.publish_cids("c%d" % i, [cid_of(provider + str(i))], provider=provider, timeout=3, check=False)
 
     providers = [threading.Thread(target=ingest, args=(p,)) for p in "pqr" if c.provider_port(p)]
     for t in providers:
@@ -43,13 +43,13 @@ def scenario(c):
         return s.get("problems") == [] and not s["moving"] and all(n["complete"] for n in s["nodes"])
 
     try:
-        for attempt in range(1, 3 if hx.CONTROL else 9):
-            hx.wait("a settled cluster", settled, 30)
+        for attempt in range(1, 3 if CONTROL else 9):
+            wait("a settled cluster", settled, 30)
             time.sleep(1)
             groups = c.status()["map"]["groups"]
             names, results = [n["name"] for n in groups[0]["nodes"]], []
-            replace = lambda name, *flags: results.append(c.admin("group", "replace", name, *flags))
-            if hx.CONTROL:
+            replace = lambda name, *flags: results.append(c.admin("group", "replace", name, *flags, check=False).outcome)
+            if CONTROL:
                 for name in names:
                     replace(name, "--wait")
             elif IN_TURN:
@@ -62,8 +62,8 @@ def scenario(c):
             else:
                 orders = [threading.Thread(target=replace, args=(name,)) for name in names]
                 [t.start() for t in orders], [t.join() for t in orders]
-            hx.say("attempt", attempt, [text.splitlines()[0][:75] for _, text in results])
-            if not hx.wait("", lambda: not c.status().get("moving", True), 20, needed=False):
+            say("attempt", attempt, [text.splitlines()[0][:75] for _, text in results])
+            if not wait("", lambda: not c.status().get("moving", True), 20, needed=False):
                 break
         else:
             return False, "the group was never left without a complete node"
@@ -71,20 +71,20 @@ def scenario(c):
         stop.set()
         for t in providers:
             t.join()
-    hx.say("status:", c.problems())
+    say("status:", c.problems())
     newcomer = c.status()["map"]["groups"][0]["nodes"][0]["name"]
     for cure in (["group", "cancel"], ["group", "replace", newcomer]):
-        hx.say(" ".join(cure), "->", c.admin(*cure)[1])
-    hx.say("lookups (found, absent, failed):", c.count(old[:100]))
+        say(" ".join(cure), "->", c.admin(*cure, check=False).text)
+    say("lookups (found, absent, failed):", c.tally(old[:100]))
     for p in c.procs:
         p.stop()
     for p in c.procs:
         p.start()
-    if c.publish("later", [hx.cid("later")], timeout=30):
+    if c.publish_cids("later", [cid_of("later")], timeout=30, check=False):
         return False, "the cluster recovered after a restart"
-    lookups = c.count(old[:100])
-    hx.say("entries:", {n["name"]: n["entries"] for n in c.status()["nodes"]})
+    lookups = c.tally(old[:100])
+    say("entries:", {n["name"]: n["entries"] for n in c.status()["nodes"]})
     return True, "nothing is acknowledged, also after a restart of everything; lookups (found, absent, failed): %s" % (lookups,)
 
 
-hx.main(scenario)
+main(scenario)

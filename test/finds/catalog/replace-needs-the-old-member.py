@@ -15,20 +15,20 @@ A new leader that cannot commit does not serve the nodes, whose complaints then 
 
 from pathlib import Path
 
-from hx import *
+from rig import *
 
 private_namespaces()
 MODE = os.environ.get("MODE", "old")
 LISTED = os.environ.get("WHEN") == "listed"
 
 
-def slow_syncs(c: Cluster, member: Proc) -> subprocess.Popen:
+def slow_syncs(c: Cluster, member: Process) -> subprocess.Popen:
     options = ["-f", "-qq", "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=400000"]
-    c.others.append(spawn(["strace", *options, "-p", str(member.child.pid)], c.root + "/trace"))
-    return c.others[-1]
+    c.children.append(spawn(["strace", *options, "-p", str(member.child.pid)], c.root + "/trace"))
+    return c.children[-1]
 
 
-def list_unheard(c: Cluster, leader: Proc, new: Proc) -> None:
+def list_unheard(c: Cluster, leader: Process, new: Process) -> None:
     """Cuts the new member off while the followers sync the entry that lists it."""
     wait("the entry that lists it", lambda: any(new.mesh.encode() in f.read_bytes() for f in Path(leader.dir, "log").glob("*.wal")), 30, 0.01)
     for member in c.procs[:3]:
@@ -38,21 +38,21 @@ def list_unheard(c: Cluster, leader: Proc, new: Proc) -> None:
         raise SetupFailed("the new member votes already")
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan().start()
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
     content = cids("content", 200)
-    c.must_publish("content", content + cids("more", 0 if LISTED else 600_000), timeout=60)
+    c.publish_cids("content", content + cids("more", 0 if LISTED else 600_000), timeout=60)
     leader = c.leader()
     old = next(m for m in c.members if m is not leader)
     tracers = [slow_syncs(c, m) for m in c.members if LISTED and m is not leader]
-    new = c.members[c.members.index(old)] = c.member()
+    new = c.members[c.members.index(old)] = c.add_member()
     rule = "tcp dport %d meta length > 1000 limit rate over 1000 kbytes/second drop" % new.mesh_port
     c.nft("table inet slow { chain out { type filter hook output priority 0; %s; }; }" % rule)
     new.start()
     time.sleep(2)
     changes = leader.logged("members have changed")
     order = ["catalog", "replace", old.mesh, new.mesh]
-    c.others.append(command := spawn([HUSHDEX, *order, "--catalog", c.catalog(), "--credentials", c.credentials], c.root + "/command.log"))
+    c.children.append(command := spawn([HUSHDEX, *order, "--catalog", c.catalog(), "--credentials", c.credentials], c.root + "/command.log"))
     wait("the change to begin", lambda: leader.logged("members have changed") > changes or leader.logged("sending the log to a new member"))
     if LISTED and not CONTROL:
         list_unheard(c, leader, new)
@@ -67,9 +67,9 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     c.heal()
     for tracer in tracers:
         tracer.terminate()
-    acknowledged = c.publish("later", cids("later", 5), timeout=5) or until(lambda: c.publish("", timeout=5), 80)
+    acknowledged = c.publish_cids("later", cids("later", 5), timeout=5, check=False) or until(lambda: c.publish_cids("", timeout=5, check=False), 80)
     waited = time.time() - began
-    say("found, absent, failed:", c.count(content), "; status:", c.problems())
+    say("found, absent, failed:", c.tally(content), "; status:", c.problems())
     return waited > 10, "with one member dead and three running, an advertisement was %sacknowledged after %.0f s" % ("" if acknowledged else "not ", waited)
 
 

@@ -8,44 +8,44 @@ CONTROL=1 starts each new member only at its turn, with the list as it is after 
 """
 
 import time
-import hx
+from rig import *
 
 
-def scenario(c):
-    c.plan().start()
-    cids = [hx.cid(str(i)) for i in range(10000)]
-    if not c.publish("content", cids):
-        raise hx.SetupFailed(c.last_publish)
-    olds, news = c.members[:], [c.member() for _ in range(3)]
-    if not hx.CONTROL:
+def scenario():
+    c = Cluster().plan(cache=64, patience=90).start().await_healthy()
+    cids = [cid_of(str(i)) for i in range(10000)]
+    if not c.publish_cids("content", cids, check=False):
+        raise SetupFailed(c.last_publish)
+    olds, news = c.members[:], [c.add_member() for _ in range(3)]
+    if not CONTROL:
         for new in news:
-            new.start(c.catalog(news))
+            new.start(catalog=c.catalog(news))
         time.sleep(4)
     for old, new in zip(olds, news):
         members = [new if m is old else m for m in c.members]
-        if hx.CONTROL:
-            new.start(c.catalog(members))
+        if CONTROL:
+            new.start(catalog=c.catalog(members))
         for _ in range(3):
-            code, text = c.admin("catalog", "replace", old.mesh, new.mesh)
+            code, text = c.admin("catalog", "replace", old.mesh, new.mesh, check=False).outcome
             if code == 0:
                 break
             time.sleep(1)
-        hx.say("catalog replace:", text)
+        say("catalog replace:", text)
         if code != 0:
             break
         c.members = members
         time.sleep(3)
         old.stop()
-        hx.say("status:", [p[:230] for p in c.problems() or []][:1])
+        say("status:", [p[:230] for p in c.problems() or []][:1])
     c.workers[0].stop()
     c.workers[0].start()
-    hx.wait("the worker to listen", lambda: hx.get(c.workers[0].url + "/ready")[0])  # `publish` fails at once if its first request does
-    acknowledged = c.publish("later", [hx.cid("later")], timeout=20)
-    lookups = c.count(cids[:100])
-    hx.say("status:", [p[:230] for p in c.problems() or []][:5])
+    wait("the worker to listen", lambda: fetch(c.workers[0].url + "/ready", timeout=2)[0])  # `publish` fails at once if its first request does
+    acknowledged = c.publish_cids("later", [cid_of("later")], timeout=20, check=False)
+    lookups = c.tally(cids[:100])
+    say("status:", [p[:230] for p in c.problems() or []][:5])
     died = [m.name + ": " + m.tail(1)[:200] for m in c.members if not m.running()]
     verdict = "acknowledging: %s; lookups (found, absent, failed): %s; members that ended: %s" % (acknowledged, lookups, died)
     return not acknowledged or lookups[0] != 100, verdict
 
 
-hx.main(scenario)
+main(scenario)

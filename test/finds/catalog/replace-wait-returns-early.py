@@ -14,25 +14,25 @@ import os
 import re
 import subprocess
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
 def entries(node):
-    found = re.search(r"^hushdex_node_entries (\S+)", hx.get(node.url + "/metrics")[1], re.M)
+    found = re.search(r"^hushdex_node_entries (\S+)", fetch(node.url + "/metrics", timeout=2)[1], re.M)
     return int(float(found.group(1))) if found else None
 
 
-def scenario(c):
-    c.plan(member_flags=["--log-retention", "16"]).start()
+def scenario():
+    c = Cluster().plan(member_flags=["--log-retention", "16"], cache=64, patience=90, own_gids=True).start().await_healthy()
     old = c.nodes[:]
-    mine = [hx.cid("mine%d" % i) for i in range(1000)]
-    if not c.publish("mine", mine):
-        raise hx.SetupFailed(c.last_publish)
+    mine = [cid_of("mine%d" % i) for i in range(1000)]
+    if not c.publish_cids("mine", mine, check=False):
+        raise SetupFailed(c.last_publish)
     subprocess.run(
         [
-            hx.HUSHDEX + "-lab",
+            HUSHDEX + "-lab",
             "providers",
             "--ingest",
             c.workers[0].url,
@@ -55,47 +55,47 @@ def scenario(c):
         timeout=400,
     )
     whole = entries(old[0])
-    hx.say("loaded", whole, "entries")
+    say("loaded", whole, "entries")
     if not whole or whole < 1000000:
-        raise hx.SetupFailed("the load failed")
+        raise SetupFailed("the load failed")
     if os.environ.get("UNLIMITED") != "1":
         c.nft(
             "table inet slow { chain out { type filter hook output priority 0;\n"
             + "".join("tcp sport %d meta length > 1000 limit rate over 8 mbytes/second drop\n" % n.mesh_port for n in old)
             + "}\n}\n"
         )
-    new = [c.node().start() for _ in range(3)]
-    hx.wait("the spares to be ready", lambda: all(n.ready() for n in new), 30)
-    if hx.CONTROL:
+    new = [c.add_node().start() for _ in range(3)]
+    wait("the spares to be ready", lambda: all(n.ready() for n in new), 30)
+    if CONTROL:
         time.sleep(20)
     if os.environ.get("SHOW_STATUS") == "1":
-        hx.say("the spares are ready; status:", c.problems())
-    hx.say("replace node-1 --wait:", c.must("group", "replace", "node-1", "--wait").splitlines())
+        say("the spares are ready; status:", c.problems())
+    say("replace node-1 --wait:", c.admin("group", "replace", "node-1", "--wait").text.splitlines())
     first = entries(new[0])
-    hx.say("its successor then has", first, "entries")
+    say("its successor then has", first, "entries")
     second = subprocess.Popen(
-        [hx.HUSHDEX, "group", "replace", "node-2", "--wait", "--catalog", c.catalog(), "--credentials", c.credentials],
+        [HUSHDEX, "group", "replace", "node-2", "--wait", "--catalog", c.catalog(), "--credentials", c.credentials],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
     )
-    c.others.append(second)
-    hx.say("replace node-2 --wait:", second.stdout.readline().strip())
+    c.children.append(second)
+    say("replace node-2 --wait:", second.stdout.readline().strip())
     end = time.time() + 60
     while entries(old[1]) and second.poll() is None and time.time() < end:
         time.sleep(0.02)
     old[2].kill()
-    hx.say("node-3 loses its disk; entries elsewhere:", {n.name: entries(n) for n in c.nodes if n is not old[2]})
+    say("node-3 loses its disk; entries elsewhere:", {n.name: entries(n) for n in c.nodes if n is not old[2]})
     old[2].wipe()
     old[2].start()
-    if hx.wait("", lambda: c.count(mine[:200], flags=["--timeout", "2s"])[0] == 200, 30, needed=False):
+    if wait("", lambda: c.tally(mine[:200], flags=["--timeout", "2s"])[0] == 200, 30, needed=False):
         return first < whole * 0.9, 'nothing was lost; at the first "done" the new node had %d of %d entries' % (first, whole)
-    hx.say("status:", c.problems())
+    say("status:", c.problems())
     return True, '"done" came with %d of %d entries copied, and one lost disk lost acknowledged data: (found, absent, failed) = %s' % (
         first,
         whole,
-        c.count(mine[:200]),
+        c.tally(mine[:200]),
     )
 
 
-hx.main(scenario)
+main(scenario)

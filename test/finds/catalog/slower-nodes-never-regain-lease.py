@@ -15,9 +15,7 @@ sync and report a target is always one round late. Nothing holds a round back to
 
 import threading
 
-from blocks import hashes, json_announce
-from hx import *
-from ipni import Chain, Server
+from rig import *
 from regions import move_away
 
 private_namespaces()
@@ -25,18 +23,18 @@ RTT = 0 if CONTROL else float(os.environ.get("RTT", "0.25"))
 MODE, DELAY, WATCH = os.environ.get("MODE", "pause"), float(os.environ.get("DELAY", "0.5")), int(os.environ.get("WATCH", "45"))
 
 
-def start_slowly(p: Proc) -> None:
+def start_slowly(p: Process) -> None:
     """Starts a node on a disk whose syncs take DELAY."""
     inject = "inject=fsync,fdatasync:delay_enter=%d" % (DELAY * 1e6)
     strace = ["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", inject]
-    p.child = spawn([*strace, HUSHDEX, *p.args(p.c.credentials, p.c.catalog())], p.log)
+    p.child = spawn([*strace, *p.command()], p.log)
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(nodes=6)
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(nodes=6, cache=64, patience=90, own_gids=True)
     if MODE == "region":
         move_away(c, [c.members[2], *c.nodes[2::3]], RTT)
-    c.start()
+    c.start().await_healthy()
     if MODE == "region":
         wait("a central member to lead", lambda: c.leader() is not c.members[2], 90, 1)
     named = {p.name: p for p in c.nodes}
@@ -48,7 +46,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         wait("a node to start", p.ready)
     wait("a healthy cluster", c.healthy)
     content = cids("content", 200)
-    c.must_publish("content", content + cids("more", 5000))
+    c.publish_cids("content", content + cids("more", 5000))
 
     chain, ads, done = Chain(), [], threading.Event()
     server = Server(chain, c.take_port())
@@ -59,7 +57,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
             request(c.workers[0].url + "/announce", *json_announce(chain.head, server.multiaddr()))
 
     def acknowledged(ad: object) -> bool:
-        return '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, ad))[1]
+        return '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (c.workers[0].url, ad), timeout=2)[1]
 
     def recovers(seconds: float) -> bool:
         ad = ads[-1]
@@ -67,7 +65,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
 
     threading.Thread(target=publish, daemon=True).start()
     time.sleep(5)
-    if not recovers(5) or c.count(content) != (200, 0, 0):
+    if not recovers(5) or c.tally(content) != (200, 0, 0):
         raise SetupFailed("the slow disks alone are too much")
     if MODE == "pause":
         for number in signal.SIGSTOP, signal.SIGCONT:
@@ -78,12 +76,12 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         for p in victims:
             p.stop()
         for p in victims:
-            (Proc.start if MODE == "region" else start_slowly)(p)
+            (Process.start if MODE == "region" else start_slowly)(p)
     began = time.time()
     if recovers(WATCH):
         return False, "every node is ready, and acknowledgements go on, after %.1f s" % (time.time() - began)
     say("status:", *c.problems() or ["Healthy"])
-    waiting, unready, refused = sum(not acknowledged(ad) for ad in ads[::20]) * 20, [p.name for p in c.nodes if not p.ready()], c.count(content)[2]
+    waiting, unready, refused = sum(not acknowledged(ad) for ad in ads[::20]) * 20, [p.name for p in c.nodes if not p.ready()], c.tally(content)[2]
     say("/ready of", victims[0].name, "says:", victims[0].why())
     done.set()
     lull = time.time()

@@ -5,26 +5,24 @@ Trigger: format ipni. Other files leave the nodes 1 MiB more than four reserves.
 CONTROL=1: format compact, which has no tombstones.
 """
 
-from blocks import hashes, json_announce, varint
-from hx import *
-from ipni import Chain, Server
+from rig import *
 
 private_namespaces()
 MIB, BATCH, COUNT = 96, 1000, 15_000
 METADATA = varint(0x300001) + varint(1000) + b"x" * 1000
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(member_flags=["--format", "compact" if CONTROL else "ipni"])
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(member_flags=["--format", "compact" if CONTROL else "ipni"], cache=64, patience=90, own_gids=True)
     for p in c.nodes:
         c.small_disk(p, MIB)
-    c.start()
+    c.start().await_healthy()
     chain, least = Chain(), [MIB]
     server = Server(chain, c.take_port())
 
     def acknowledged() -> bool:
         least.append(min(shutil.disk_usage(p.dir).free >> 20 for p in c.nodes))
-        return '"acknowledged"' in get("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head))[1]
+        return '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head), timeout=2)[1]
 
     def publish(seconds: float) -> bool:
         request(c.workers[0].url + "/announce", *json_announce(chain.head, server.multiaddr()))
@@ -47,7 +45,11 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     least.clear()
     removed = publish(60)
     return not removed, "%d removals were %sacknowledged after %.0f s; the disks had %d MiB free at the least" % (
-        COUNT, "" if removed else "not ", time.time() - began, min(least))
+        COUNT,
+        "" if removed else "not ",
+        time.time() - began,
+        min(least),
+    )
 
 
 main(scenario)

@@ -13,23 +13,21 @@ Its nodes must log all those records to reach the new map, and the reserve is si
 
 import random
 
-from blocks import Cid, hashes, json_announce, varint
-from hx import *
-from ipni import Chain, Server
+from rig import *
 
 private_namespaces()
 MIB = int(os.environ.get("MIB", "128"))
 COUNT = int(os.environ.get("COUNT", 250 * MIB))
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"])
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(nodes=6, member_flags=["--format", "ipni", "--log-retention", "16"], cache=64, patience=90, own_gids=True)
     small = c.nodes[3:]
     for p in c.nodes:
         c.small_disk(p, MIB if p in small else 4 * MIB)
-    c.start()
+    c.start().await_healthy()
     for _ in range(3):
-        c.small_disk(c.node(), 4 * MIB)
+        c.small_disk(c.add_node(), 4 * MIB)
         c.nodes[-1].start()
     bulk, other, rng = Chain(), Chain(), random.Random(1)
     servers = {chain: Server(chain, c.take_port()) for chain in (bulk, other)}
@@ -38,10 +36,10 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         request(c.workers[0].url + "/announce", *json_announce(chain.head, servers[chain].multiaddr()))
 
     def state(chain: Chain) -> str:
-        return get("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head))[1]
+        return fetch("%s/sync/status/ad/%s" % (c.workers[0].url, chain.head), timeout=2)[1]
 
     def show(when: str) -> None:
-        say(when, "free MiB:", [shutil.disk_usage(p.dir).free >> 20 for p in small], "found, absent, failed:", c.count(sample))
+        say(when, "free MiB:", [shutil.disk_usage(p.dir).free >> 20 for p in small], "found, absent, failed:", c.tally(sample))
         for problem in c.problems() or []:
             say("   ", problem.replace(c.root, "")[:300])
 
@@ -62,13 +60,13 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     until(lambda: '"in-progress"' in state(other) or '"acknowledged"' in state(other), 70, 1)
     show("before the order, the last update is %s;" % state(other).strip())
     try:
-        say("group add ->", c.admin("group", "add", "--wait", timeout=40))
+        say("group add ->", c.admin("group", "add", "--wait", timeout=40, check=False).outcome)
     except subprocess.TimeoutExpired:
         say("group add has not ended after 40 s")
     cured = until(lambda: '"acknowledged"' in state(bulk), 40)
     show("at the end;")
     say("times that each full node emptied its folder:", [p.logged("starting again") for p in small])
-    return not cured, "%s; found, absent, failed: %s" % ("all is acknowledged" if cured else "nothing is acknowledged", c.count(sample))
+    return not cured, "%s; found, absent, failed: %s" % ("all is acknowledged" if cured else "nothing is acknowledged", c.tally(sample))
 
 
 main(scenario)

@@ -7,11 +7,11 @@ Promise (I17; ingestion.md): only "while the same address serves other blocks pa
 Cause: Client.Serves (ingest/fetch/cache.go) does not call checkAge.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, began, stored, ages = Cluster(), Chain(), [], {}, []
+    c, chain, began, stored, ages = Cluster().up(), Chain(), [], {}, []
     server = c.serve(chain)
     origin = "http://127.0.0.1:%d" % server.port
 
@@ -43,7 +43,7 @@ def test() -> tuple[bool, str]:
     server.hook = misrouted
     stored.clear()
     c.announce(server)
-    need(lambda: c.state(ads[-1]) in ("acknowledged", "skipped"), 60, "a verdict")
+    wait("a verdict", lambda: c.state(ads[-1]) in ("acknowledged", "skipped"), 60, 0.05)
     time.sleep(12)
     found = c.found(sum(uploads, []), chain.id)
     return found < 15, "the advertisements are %s, and %d of 15 hashes are listed; ?fresh= for blocks got Age %s" % ([c.state(ad) for ad in ads], found, ages)

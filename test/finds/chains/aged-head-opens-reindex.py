@@ -7,11 +7,11 @@ Promise (O15, B2, B4, P12).
 Cause: checkAge (ingest/fetch/cache.go) notes the cache with ErrRefused, and doubtHead (ingest/chain/head.go) heeds only ErrUnreachable.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, removed, added = Cluster(), Chain(), hashes("removed", 5), hashes("added", 5)
+    c, chain, removed, added = Cluster().up(), Chain(), hashes("removed", 5), hashes("added", 5)
     server, ages = c.serve(chain), []
     origin, stored, passing = "http://127.0.0.1:%d" % server.port, {}, threading.Event()
 

@@ -5,14 +5,14 @@ After the backup the provider starts a new chain, the operator drops the old one
 MODE=removal: instead, the provider removes the content, and later starts a new chain. No reset is given.
 Then the manual's restore with --keep and --reindex, `catalog open`, and `provider allow`. CONTROL=1: no deny, so `open` refuses and says why."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "forget")
 
 
 def test():
-    c, ch, old, backup = Cluster(), Chain(), hashes("old", 50), None
-    s, backup = c.serve(ch), c.tmp + "/backup"
+    c, ch, old, backup = Cluster().up(), Chain(), hashes("old", 50), None
+    s, backup = c.serve(ch), c.root + "/backup"
     ch.ad(b"old", old)
     c.publish(s)
     c.admin("catalog", "backup", backup)
@@ -24,16 +24,16 @@ def test():
     c.publish(s)
     if MODE == "forget":
         c.admin("provider", "reset", ch.id, "--forget")
-        c.wait(ch.head)
-    need(lambda: c.found(old, ch.id) == 0, 10, "the old content to go")
+        c.await_state(ch.head)
+    wait("the old content to go", lambda: c.found(old, ch.id) == 0, 10, 0.05)
     c.admin("provider", "allow" if CONTROL else "deny", ch.id)
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
-        c.start(name)
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for process in c.procs:
+        process.start()
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 70, 1):
         r = c.admin("catalog", "open", check=False)
         if ch.id not in r.stdout + r.stderr:
@@ -44,7 +44,11 @@ def test():
     c.announce(s)
     until(lambda: c.state(ch.head) == "acknowledged", 60)
     found, status = c.found(old, ch.id), c.admin("status", check=False)
-    return found, "open passed; after allow the head is %s, %d of 50 dropped hashes are found, and status exits %d" % (c.state(ch.head), found, status.returncode)
+    return found, "open passed; after allow the head is %s, %d of 50 dropped hashes are found, and status exits %d" % (
+        c.state(ch.head),
+        found,
+        status.returncode,
+    )
 
 
 main(test)

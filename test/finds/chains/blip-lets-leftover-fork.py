@@ -7,10 +7,10 @@ from p2p import *
 
 
 def test():
-    c = Cluster()
-    for n in c.named("ingest"):
-        c.kill(n)
-        c.start(n, "--poll", "2s")
+    c = Cluster().up()
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "2s")
     old = seeded_chain()
     old.ad(b"a", hashes("x", 5))
     left = Bridge(c, old)

@@ -18,12 +18,12 @@ RATE, MODE = int(os.environ.get("RATE", "400")), os.environ.get("MODE", "burst")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     busy, *movers = bridges = [Bridge(c, seeded_chain()) for _ in range(7)]
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "2s", *[word for b in bridges for word in ("--gossip-peer", b.listen + "/p2p/" + b.chain.id)])
-    need(lambda: all(b.gossip() == 2 for b in bridges), 30, "the workers in the topic")
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "2s", *[word for b in bridges for word in ("--gossip-peer", b.listen + "/p2p/" + b.chain.id)])
+    wait("the workers in the topic", lambda: all(b.gossip() == 2 for b in bridges), 30, 0.05)
     for b in movers:
         old = c.serve(b.chain)
         b.chain.ad(b"site", hashes(b.chain.id, 5))
@@ -39,11 +39,11 @@ def test() -> tuple[bool, str]:
             busy.gossip(ad)
 
     def outage() -> None:
-        for name in c.named("catalog"):
-            c.kill(name)
+        for member in c.members:
+            member.kill()
         time.sleep(15)
-        for name in c.named("catalog"):
-            c.start(name)
+        for member in c.members:
+            member.start()
 
     trigger = threading.Thread(target=burst if MODE == "burst" else outage, daemon=True)
     trigger.start()
@@ -51,7 +51,7 @@ def test() -> tuple[bool, str]:
         trigger.join()
     time.sleep(10 if CONTROL else 2)
     for b in movers:
-        need(lambda: b.gossip(b.chain.head) == 2, 0, "both workers in the topic")
+        wait("both workers in the topic", lambda: b.gossip(b.chain.head) == 2, 0)
         time.sleep(0.5)
     trigger.join()
     until(lambda: all(c.state(b.chain.head) == "acknowledged" for b in movers), 40, 1)

@@ -7,7 +7,7 @@ Promise (I17, P12): a block is skipped only "while the publisher serves other bl
 Cause: round.servesBlocks (ingest/chain/failure.go) asks for the advertisement that it has just fetched, without ?fresh=, so the cache answers. So it does for the expected head.
 """
 
-from ipni import *
+from rig import *
 
 NGINX = """daemon off; master_process off; user root; pid {tmp}/nginx.pid; error_log stderr; events {{}}
 http {{ access_log off; client_body_temp_path {tmp}/body; proxy_temp_path {tmp}/proxy; proxy_cache_path {tmp}/cache keys_zone=ads:1m;
@@ -16,19 +16,19 @@ http {{ access_log off; client_body_temp_path {tmp}/body; proxy_temp_path {tmp}/
 
 
 def test() -> tuple[bool, str]:
-    c, chain, began = Cluster(), Chain(), []
+    c, chain, began = Cluster().up(), Chain(), []
     server = c.serve(chain)
-    with open(c.tmp + "/nginx.conf", "w") as f:
-        f.write(NGINX.format(tmp=c.tmp, port=PORT + 60, origin=server.port, zone="off" if CONTROL else "ads"))
-    c.commands.append(spawn(["nginx", "-c", f.name], c.tmp + "/nginx.log"))
+    with open(c.root + "/nginx.conf", "w") as f:
+        f.write(NGINX.format(tmp=c.root, port=PORT + 60, origin=server.port, zone="off" if CONTROL else "ads"))
+    c.children.append(spawn(["nginx", "-c", f.name], c.root + "/nginx.log"))
     server.port = PORT + 60
     chain.ad(b"first", hashes("first", 5))
-    need(lambda: request("http://127.0.0.1:%d/ipni/v1/ad/head" % server.port)[0] == 200, 10, "nginx")
+    wait("nginx", lambda: request("http://127.0.0.1:%d/ipni/v1/ad/head" % server.port)[0] == 200, 10, 0.05)
     c.admin("provider", "skip-missing", chain.id)
     uploads = [hashes("upload%d" % i, 5) for i in range(3)]
     ads = [chain.ad(b"upload%d" % i, upload) for i, upload in enumerate(uploads)]
-    for name in os.listdir(c.tmp + "/cache"):  # as when the old head has expired
-        os.remove(c.tmp + "/cache/" + name)
+    for name in os.listdir(c.root + "/cache"):  # as when the old head has expired
+        os.remove(c.root + "/cache/" + name)
 
     def misrouted(name: str, handler: QuietHandler) -> bool:
         if not began and name in map(str, chain.entries_of.values()):
@@ -37,7 +37,7 @@ def test() -> tuple[bool, str]:
 
     server.hook = misrouted
     c.announce(server)
-    need(lambda: c.state(ads[-1]) in ("acknowledged", "skipped"), 60, "a verdict")
+    wait("a verdict", lambda: c.state(ads[-1]) in ("acknowledged", "skipped"), 60, 0.05)
     time.sleep(15)
     found = c.found(sum(uploads, []), chain.id)
     return found < 15, "the advertisements are %s, and %d of 15 hashes are listed" % ([c.state(ad) for ad in ads], found)

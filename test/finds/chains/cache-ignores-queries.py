@@ -6,7 +6,7 @@ The publisher answers any method, as go-libipni's does.
 MODE=static: it refuses a POST, and the workers keep their folders. CONTROL=1: the cache heeds queries.
 """
 
-from ipni import *
+from rig import *
 
 STATIC = os.environ.get("MODE") == "static"
 NGINX = """daemon off; master_process off; user root; pid {tmp}/nginx.pid; error_log stderr; events {{}}
@@ -18,32 +18,32 @@ http {{ access_log off; client_body_temp_path {tmp}/body; proxy_temp_path {tmp}/
 
 
 def test() -> tuple[bool, str]:
-    c, chain, removed, added = Cluster(), Chain(), hashes("removed", 5), hashes("added", 5)
+    c, chain, removed, added = Cluster().up(), Chain(), hashes("removed", 5), hashes("added", 5)
     server = c.serve(chain)
     if not STATIC:
         handler = server.httpd.RequestHandlerClass
         handler.do_POST = handler.do_GET
-    with open(c.tmp + "/nginx.conf", "w") as f:
-        f.write(NGINX.format(tmp=c.tmp, port=PORT + 60, origin=server.port, key="$request_uri" if CONTROL else "$uri"))
-    c.commands.append(spawn(["nginx", "-c", f.name], c.tmp + "/nginx.log"))
+    with open(c.root + "/nginx.conf", "w") as f:
+        f.write(NGINX.format(tmp=c.root, port=PORT + 60, origin=server.port, key="$request_uri" if CONTROL else "$uri"))
+    c.children.append(spawn(["nginx", "-c", f.name], c.root + "/nginx.log"))
     server.port = PORT + 60
     chain.ad(b"removed", removed)
-    need(lambda: request("http://127.0.0.1:%d/ipni/v1/ad/head" % server.port)[0] == 200, 10, "nginx")
+    wait("nginx", lambda: request("http://127.0.0.1:%d/ipni/v1/ad/head" % server.port)[0] == 200, 10, 0.05)
     c.publish(server)
-    c.admin("catalog", "backup", c.tmp + "/backup")
-    open(c.tmp + "/pass", "w").close()  # as when a CDN sends the requests to another of its caches
+    c.admin("catalog", "backup", c.root + "/backup")
+    open(c.root + "/pass", "w").close()  # as when a CDN sends the requests to another of its caches
     chain.ad(b"removed", remove=True)
     chain.ad(b"added", added)
     c.publish(server)
-    os.remove(c.tmp + "/pass")
+    os.remove(c.root + "/pass")
     time.sleep(3)  # Workers save their notes each second.
-    for name, p in c.procs.items():
-        c.kill(name)
-        if not (STATIC and p["role"] == "ingest"):
-            shutil.rmtree(p["dir"])
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
-        c.start(name)
+    for p in c.procs:
+        p.kill()
+        if not (STATIC and p.role == "ingest"):
+            shutil.rmtree(p.dir)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for process in c.procs:
+        process.start()
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 20 if STATIC else 60, 1):
         return not STATIC, "the index stays closed: %s" % c.chain_status(chain).get("Reason")
     got = c.found(removed, chain.id), c.found(added, chain.id)

@@ -3,13 +3,13 @@
 Eight (or four) unrelated contexts take the fine classes. One hash is then in an old context with the rare offer, and in 70 newer ones without.
 CONTROL=1: without the unrelated contexts."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "protocol")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     h = hashes("h", 1)
@@ -28,9 +28,9 @@ def test():
     for i in range(70):
         ch.ad(b"new%d" % i, h, extended=at("usual") if MODE == "host" else None)
     c.publish(s)
-    out = c.run("find", "--json", "--index", c.info["find"][0], str(Cid(b"\x01\x55" + h[0]))).stdout
+    out = c.run("find", "--json", "--index", c.find_urls[0], str(Cid(b"\x01\x55" + h[0]))).stdout
     offers = lambda records: sorted({x for r in records for x in (r.get("protocols") or [r.get("metadata")] if MODE == "protocol" else r.get("addrs") or [])})
-    default, whole = offers(json.loads(out)["records"]), offers(c.find(h)[0])
+    default, whole = offers(json.loads(out)["records"]), offers(c.records(h)[0])
     return default != whole, "a default answer has %s, and --all has %s" % (default, whole)
 
 

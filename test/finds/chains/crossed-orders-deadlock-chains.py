@@ -5,11 +5,11 @@ A and its mirror B serve one chain for providers P and Q. Whichever is announced
 through B and Q's through A. After `provider reset --forget` of each, A is "read after" B and B after A. Both answer throughout.
 CONTROL=1: both providers' last advertisements came through B."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, q, a, b = Cluster(), Key(), Key(), Chain(), Chain()
+    c, p, q, a, b = Cluster().up(), Key(), Key(), Chain(), Chain()
     b.blocks = a.blocks
     sa, sb, content = c.serve(a), c.serve(b), {p: [], q: []}
     for provider in p, q:
@@ -23,10 +23,10 @@ def test():
         c.publish(first)
         a.head = b.head = head
     found = lambda: [c.found(content[k], k.id) for k in (p, q)]
-    need(lambda: found() == [50, 50], 10, "the content")
+    wait("the content", lambda: found() == [50, 50], 10, 0.05)
     c.admin("provider", "reset", p.id, "--forget")
-    need(lambda: found() == [50, 50], 60, "the first provider's return")
-    need(lambda: all(c.chain_status(k).get("State") == "idle" for k in (a, b)), 60, "idle chains")
+    wait("the first provider's return", lambda: found() == [50, 50], 60, 0.05)
+    wait("idle chains", lambda: all(c.chain_status(k).get("State") == "idle" for k in (a, b)), 60, 0.05)
     c.admin("provider", "reset", q.id, "--forget")
     news = a.ad(b"new", hashes("new", 25), provider=p.id, signer=p)
     b.head = news

@@ -8,7 +8,7 @@ case = cases.append
 
 
 def cluster():
-    c = Cluster()
+    c = Cluster().up()
     c.delete_after()
     return c
 
@@ -254,7 +254,7 @@ def newest_contexts_stay_newest(c):
     for name in ["z-old%d" % i for i in range(70)] + ["a-new%d" % i for i in range(70)]:
         p.add("shared", into=name)
     p.publish()
-    argv = "find", "--json", "--index", c.info["find"][0], str(Cid(b"\x01\x55" + p.hashes("shared")[0]))
+    argv = "find", "--json", "--index", c.find_urls[0], str(Cid(b"\x01\x55" + p.hashes("shared")[0]))
     kept = lambda: sorted(r["context_id"] for r in json.loads(c.run(*argv).stdout)["records"])
     before = kept()
     delete(p), come_back(p), p.awaits(p.chain.head)
@@ -287,7 +287,7 @@ def reindex_while_deleted(c):
     p, _, _ = usual(c)
     delete(p)
     c.restore_reindex("--nodes-stopped")
-    need(lambda: c.ingest("/providers")[0] == 200, 60, "the cluster")
+    wait("the cluster", lambda: c.ask_worker("/providers")[0] == 200, 60, 0.05)
     until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 20, 1) or c.admin("catalog", "open", "--force")
     come_back(p)
     p.shows("first last", 60)
@@ -298,7 +298,7 @@ def reindex_after_a_return(c):
     delete(p), come_back(p), p.awaits(last)
     p.hold_entries(last, 404)
     c.restore_reindex("--nodes-stopped")
-    need(lambda: c.ingest("/providers")[0] == 200, 60, "the cluster")
+    wait("the cluster", lambda: c.ask_worker("/providers")[0] == 200, 60, 0.05)
     time.sleep(15)
     said = c.admin("catalog", "open", check=False)
     expect(lambda: p.id in said.stdout + said.stderr and said.returncode, "`open` does not refuse for entries that are missing: " + said.stdout + said.stderr)

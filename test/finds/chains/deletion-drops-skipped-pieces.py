@@ -4,14 +4,14 @@
 The second chunk is gone for a while, and the operator skips it. The first stays. A later advertisement updates the context, and is acknowledged.
 The provider is down for longer than --delete-after, and returns with every block. CONTROL=1: it has never removed another, unrelated context."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, ch, other, content = Cluster(), Chain(), Chain(), hashes("content", 20)
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "1s", "--delete-after", "4s")
+    c, ch, other, content = Cluster().up(), Chain(), Chain(), hashes("content", 20)
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "1s", "--delete-after", "4s")
     s = c.serve(ch)
     other.ad(b"other", hashes("other", 5))
     c.publish(c.serve(other))
@@ -23,9 +23,9 @@ def test():
     lost = ch.put({"Entries": hashes("lost", 3)})
     s.missing, ad = {str(lost)}, ch.ad(b"deal", ch.put({"Entries": content, "Next": lost}))
     c.announce(s)
-    need(lambda: c.chain_status(ch).get("State") == "waiting", 30, "the chain to wait")
+    wait("the chain to wait", lambda: c.chain_status(ch).get("State") == "waiting", 30, 0.05)
     c.admin("provider", "skip", ch.id)
-    c.wait(ad, "skipped")
+    c.await_state(ad, "skipped")
     s.missing = set()
     ch.ad(b"deal", metadata=HTTP)
     c.publish(s)

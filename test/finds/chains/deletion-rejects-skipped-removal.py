@@ -5,16 +5,16 @@ The provider adds a context and removes it. The removal's block is missing for a
 The provider is down for longer than --delete-after, and returns with every block. CONTROL=1: it has never removed another, unrelated context.
 MODE=mirror: a second publisher is allowed, and never speaks. MODE=fork: the chain has forked once before."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "")
 
 
 def test():
-    c, ch, other, content = Cluster(), Chain(), Chain(), hashes("content", 20)
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "1s", "--delete-after", "4s")
+    c, ch, other, content = Cluster().up(), Chain(), Chain(), hashes("content", 20)
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "1s", "--delete-after", "4s")
     s = c.serve(ch)
     other.ad(b"other", hashes("other", 5))
     c.publish(c.serve(other))
@@ -37,17 +37,22 @@ def test():
     ch.ad(b"last", hashes("last", 5))
     s.missing, s.frozen_head = {str(removal)}, None
     c.announce(s)
-    need(lambda: c.chain_status(ch).get("State") == "waiting", 30, "the chain to wait")
+    wait("the chain to wait", lambda: c.chain_status(ch).get("State") == "waiting", 30, 0.05)
     c.admin("provider", "skip", ch.id, "--drop-earlier")
-    c.wait(ch.head)
+    c.await_state(ch.head)
     before, s.missing = c.found(content, ch.id), set()
     s.stop()
     c.await_deletion(ch.id)
     s.start()
     c.publish(s)
     time.sleep(3)
-    after, status = c.found(content, ch.id), c.status(removal)
-    return after, "%d removed hashes are found before the deletion and %d after; the removal is %s: %s" % (before, after, status.get("State"), status.get("Reason"))
+    after, status = c.found(content, ch.id), c.ad_status(removal)
+    return after, "%d removed hashes are found before the deletion and %d after; the removal is %s: %s" % (
+        before,
+        after,
+        status.get("State"),
+        status.get("Reason"),
+    )
 
 
 main(test)

@@ -6,14 +6,14 @@ refuses. The operator denies it to open the index for the rest, and allows it la
 MODE=new: the provider began after the backup, and is denied before the reindex.
 CONTROL=1: the provider is in the backup, and is denied before the reindex, which 96fd60c mended."""
 
-from ipni import *
+from rig import *
 
 NEW = os.environ.get("MODE") == "new" and not CONTROL
 
 
 def test():
-    c, a, gone = Cluster(), Chain(), hashes("gone", 50)
-    s, backup = c.serve(a), c.tmp + "/backup"
+    c, a, gone = Cluster().up(), Chain(), hashes("gone", 50)
+    s, backup = c.serve(a), c.root + "/backup"
     if NEW:
         c.admin("catalog", "backup", backup)
     a.ad(b"gone", gone)
@@ -28,19 +28,19 @@ def test():
     if CONTROL or NEW:
         c.admin("provider", "deny", a.id)
     s.missing.add(str(a.entries_of[added]))
-    for name, process in c.procs.items():
-        c.kill(name)
-        if process["role"] != "ingest":
-            shutil.rmtree(process["dir"])
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex")
-    for name in c.procs:
-        c.start(name)
+    for process in c.procs:
+        process.kill()
+        if process.role != "ingest":
+            shutil.rmtree(process.dir)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex")
+    for name in c.named():
+        c[name].start()
     if not (CONTROL or NEW):
-        c.wait(added, "waiting")
+        c.await_state(added, "waiting")
         time.sleep(2)
         print("open:", c.admin("catalog", "open", check=False).stderr.strip()[:400])
         c.admin("provider", "deny", a.id)
-    c.open()
+    c.open(60, 0.05, check=True)
     allow = c.admin("provider", "allow", a.id, check=False)
     allowed = allow.returncode
     print("allow:", allow.stderr.strip()[:300])

@@ -8,13 +8,13 @@ Promise (O14, O15, B4): `catalog open` refuses until chains are at their heads.
 Cause: failsQueries (fetch/cache.go) takes "502 with a query, 404 without" for a refusal, and postForHead takes the POST's 502 for one.
 """
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE")
 
 
 def test() -> tuple[bool, str]:
-    c, chain, removed, added = Cluster(), Chain(), hashes("removed", 5), hashes("added", 5)
+    c, chain, removed, added = Cluster().up(), Chain(), hashes("removed", 5), hashes("added", 5)
     server = c.serve(chain)
     handler = server.httpd.RequestHandlerClass
     handler.do_POST = handler.do_GET
@@ -35,7 +35,7 @@ def test() -> tuple[bool, str]:
     c.restore_backup("--nodes-stopped")
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 40, 1):
         down = False
-        c.open(100)
+        c.open(100, 0.05, check=True)
     got = c.found(removed, chain.id), c.found(added, chain.id)
     return got != (0, 5), "the index is open; %d of 5 removed hashes are listed, and %d of 5 added ones" % got
 

@@ -5,11 +5,11 @@ The provider moves to publisher B. Its own server stays up with its state wiped,
 `provider reset --forget`, B waits for it "unless the operator revokes that one". `revoke-publisher` succeeds and changes nothing.
 CONTROL=1: the old server is stopped."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, a, b, content = Cluster(), Chain(), Chain(), hashes("content", 50)
+    c, a, b, content = Cluster().up(), Chain(), Chain(), hashes("content", 50)
     sa, sb = c.serve(a), c.serve(b)
     a.ad(b"first", hashes("first", 50))
     c.publish(sa)

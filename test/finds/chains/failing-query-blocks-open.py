@@ -9,11 +9,11 @@ Cause: headPastCaches (ingest/fetch/cache.go) allows for servers that take no qu
 CONTROL=1 answers 400 instead.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, content = Cluster(), Chain(), hashes("content", 5)
+    c, chain, content = Cluster().up(), Chain(), hashes("content", 5)
     server = c.serve(chain)
     server.hook = lambda _, handler: "?" in handler.path and handler.answer(400 if CONTROL else 500)
     chain.ad(b"first", content)

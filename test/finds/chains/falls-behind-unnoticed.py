@@ -4,11 +4,11 @@
 A publisher 80 ms away adds 40 advertisements a second, and answers 429 past 30 requests a second. Status must name the provider within a minute.
 Once the limit is lifted, the chain must catch up although the publisher goes on, and status must stop naming it. CONTROL=1: there is no limit."""
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain = Cluster(), Chain()
+    c, chain = Cluster().up(), Chain()
     server, limited, done, served = c.serve(chain), not CONTROL, threading.Event(), []
 
     def far(name: str, handler) -> bool:

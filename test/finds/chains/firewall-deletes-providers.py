@@ -9,7 +9,7 @@ import sys
 if sys.argv[1:] != ["inside", os.environ.get("OUTER_NET")] or os.readlink("/proc/self/ns/net") == os.environ["OUTER_NET"]:
     os.environ["OUTER_NET"] = outer = os.readlink("/proc/self/ns/net")
     os.execvp("unshare", ["unshare", "-n" if os.getuid() == 0 else "-rn", sys.executable, sys.argv[0], "inside", outer])
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "delete")
 
@@ -20,10 +20,10 @@ def nft(text):
 
 def test():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    c = Cluster()
-    for n in c.named("ingest"):
-        c.kill(n)
-        c.start(n, "--poll", "1s", "--hide-after", "4s", *(["--delete-after", "10s"] if MODE == "delete" else []))
+    c = Cluster().up()
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "1s", "--hide-after", "4s", *(["--delete-after", "10s"] if MODE == "delete" else []))
     chains = [Chain() for _ in range(5)]
     for ch in chains:
         ch.ad(b"a", hashes(ch.id, 20))

@@ -3,11 +3,11 @@
 whose removal wipes acknowledged content. MODE=listed: the provider lists its HTTP address in its advertisement, and that holds.
 CONTROL=1: the provider announces first."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, true, hs = Cluster(), Chain(), hashes("now", 50)
+    c, true, hs = Cluster().up(), Chain(), hashes("now", 50)
     other = Chain(true.key)
     other.ad(b"a", hashes("x", 5))
     other.ad(b"a", remove=True)
@@ -15,7 +15,7 @@ def test():
     true.ad(b"a", hs, addrs=["/ip4/127.0.0.1/tcp/%d/http" % own.port if os.environ.get("MODE") == "listed" else "/dns4/a.example/tcp/1"])
     for s in (own, relay) if CONTROL else (relay, own):
         c.publish(s)
-        need(lambda s=s: s.requests, 20, "a request")
+        wait("a request", lambda s=s: s.requests, 20, 0.05)
     time.sleep(1)
     relay.chain = other
     c.announce(relay)

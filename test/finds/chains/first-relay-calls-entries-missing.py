@@ -2,18 +2,18 @@
 """Under `skip-missing`, a stranger who relayed a chain first has new entries skipped for good while the provider is down.
 CONTROL=1: the provider stays up."""
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, content = Cluster(), Chain(), hashes("new", 5)
+    c, chain, content = Cluster().up(), Chain(), hashes("new", 5)
     c.admin("provider", "skip-missing", "--all")
     relay, own = c.serve(chain), c.serve(chain)
     chain.ad(b"first", hashes("first", 5))
     c.publish(relay)
     chain.ad(b"second", hashes("second", 5))
     c.publish(own)
-    need(lambda: own.requests > 1, 10, "the provider's own address to be asked")
+    wait("the provider's own address to be asked", lambda: own.requests > 1, 10, 0.05)
     if not CONTROL:
         own.stop()
     relay.missing.add(str(chain.chunks(content)))

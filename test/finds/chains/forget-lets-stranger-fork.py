@@ -3,16 +3,16 @@
 and home is down for its first 6 s (30 s are needed). The stranger's chain is applied, and its content stays.
 MODE=reset and MODE=reindex hold. CONTROL=1: the same outage with no rereading."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "forget")
 
 
 def test():
-    c = Cluster()
-    for n in c.named("ingest"):
-        c.kill(n)
-        c.start(n, "--poll", "2s")
+    c = Cluster().up()
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "2s")
     true = Chain()
     other = Chain(true.key)
     hs, stale = hashes("now", 50), hashes("then", 50)
@@ -35,13 +35,13 @@ def test():
         c.admin("provider", "reset", true.id)
     elif not CONTROL:
         c.restore_reindex()
-        need(lambda: c.chain_status(true), 30, "the cluster")
+        wait("the cluster", lambda: c.chain_status(true), 30, 0.05)
     c.announce(t)
     time.sleep(6)
     s.start()
     c.announce(s)
     if MODE == "reindex" and not CONTROL:
-        c.open()
+        c.open(60, 0.05, check=True)
     if MODE == "forget" and not CONTROL and not succeeds(order):
         return True, "the order has not ended: " + c.rebuild(true.id)
     until(lambda: c.found(hs, true.id) == 50, 20, 1)

@@ -6,11 +6,11 @@ Promise (I14, B1; ingestion.md): an unconfirmed primary's 404 counts only if the
 Cause: keepCopies (fetch/copies.go) has no room for the provider's address, so the next worker does not know of it, and othersAgree is true.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, content = Cluster(), Chain(), hashes("new", 5)
+    c, chain, content = Cluster().up(), Chain(), hashes("new", 5)
     c.admin("provider", "skip-missing", "--all")
     relay, own = c.serve(chain), c.serve(chain)
     chain.ad(b"first", hashes("first", 5))
@@ -19,22 +19,22 @@ def test() -> tuple[bool, str]:
     for other in others:
         other.missing = relay.missing
         c.announce(other)
-        need(lambda: other.requests, 20, "a relay to be asked")
+        wait("a relay to be asked", lambda: other.requests, 20, 0.05)
     chain.ad(b"between", hashes("between", 5))
     c.publish(relay)
     time.sleep(3)
     chain.ad(b"second", hashes("second", 5))
     c.publish(own)
-    need(lambda: own.requests or c.announce(own) or time.sleep(3), 150, "the provider's own address to be asked")
+    wait("the provider's own address to be asked", lambda: own.requests or c.announce(own) or time.sleep(3), 150, 0.05)
     chain.ad(b"third", hashes("third", 5))
     c.publish(own)
     time.sleep(3)
     say("the provider's own address has had", own.requests, "requests")
     own.stop()
-    for name in c.named("ingest"):
-        c.kill(name)
-    for name in c.named("ingest"):
-        c.start(name)
+    for worker in c.workers:
+        worker.kill()
+    for worker in c.workers:
+        worker.start()
     relay.missing.add(str(chain.chunks(content)))
     ad = chain.ad(b"new", content)
     c.announce(relay)

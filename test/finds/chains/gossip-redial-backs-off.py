@@ -6,14 +6,14 @@ from p2p import *
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = seeded_chain()
     s = Bridge(c, ch)
     hs = hashes("a", 20)
     for n in c.named("ingest"):
-        c.kill(n)
-        c.start(n, "--gossip-peer", s.listen + "/p2p/" + ch.id)
-    need(lambda: s.gossip() == 2, 30, "the workers in the topic")
+        c[n].kill()
+        c[n].start("--gossip-peer", s.listen + "/p2p/" + ch.id)
+    wait("the workers in the topic", lambda: s.gossip() == 2, 30, 0.05)
     s.stop()
     time.sleep(1 if CONTROL else 100)
     s.start()

@@ -15,11 +15,11 @@ CONTROL=1 refuses as often, with 503. MODE=chunks, a second control, has 220 chu
 import itertools
 from typing import Any
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, old, new = Cluster(), Chain(), hashes("old", 20), hashes("new", 220)
+    c, chain, old, new = Cluster().up(), Chain(), hashes("old", 20), hashes("new", 220)
     server, requests = c.serve(chain), itertools.count(1)
     chain.ad(b"old", old)
     c.publish(server)

@@ -5,29 +5,29 @@ MODE=sweep (default): the rows are written without a cap; then the workers are s
 MODE=load: the cap holds from the start. It needs 5 GB of memory and 4 GB of disk. CONTROL=1: the links have 200 bytes."""
 
 import resource
-from ipni import *
+from rig import *
 
 CAP, os.environ["GOMEMLIMIT"] = 1 << 30, "500MiB"
 N, MODE = int(os.environ.get("N", "150")), os.environ.get("MODE", "sweep")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     members = c.named("catalog")
 
     def cap(n):
-        resource.prlimit(c.procs[n]["pid"], resource.RLIMIT_DATA, (CAP, CAP))
+        resource.prlimit(c[n].pid, resource.RLIMIT_DATA, (CAP, CAP))
 
     def mib(n, field="VmRSS"):
         try:
-            return [int(l.split()[1]) >> 10 for l in open("/proc/%d/status" % c.procs[n]["pid"]) if l.startswith(field)][0]
+            return [int(l.split()[1]) >> 10 for l in open("/proc/%d/status" % c[n].pid) if l.startswith(field)][0]
         except (OSError, IndexError):
             return 0
 
     def dead():
-        if sum(map(mib, c.procs)) > 5500:
+        if sum(map(mib, c.named())) > 5500:
             raise SetupFailed("the cluster passed 5.5 GB")
-        return [n for n in members if not c.alive(n)]
+        return [n for n in members if not c[n].running()]
 
     for n in members * (MODE == "load"):
         cap(n)
@@ -49,16 +49,16 @@ def test():
         ch.ad(b"c", chunk)
         chains[i] = ch.signed_head()
         c.announce(Under(ch, i))
-        need(lambda: dead() or c.get("/providers/" + ch.id), 30, "the first piece")
+        wait("the first piece", lambda: dead() or c.worker_json("/providers/" + ch.id), 30, 0.05)
         if dead():
             break
         if i % 50 == 49:
             print(i + 1, "publishers after %.0f s;" % (time.time() - began), {n: mib(n) for n in members + c.named("ingest")}, flush=True)
     if MODE != "load":
         for n in c.named("ingest") + members:
-            c.kill(n)  # from here on, no publisher is read
+            c[n].kill()  # from here on, no publisher is read
         for n in members:
-            c.start(n)
+            c[n].start()
         time.sleep(8)
         [cap(n) for n in members]
         print("at rest:", {n: (mib(n), mib(n, "VmHWM")) for n in members}, flush=True)
@@ -67,7 +67,7 @@ def test():
     gone = dead()
     print("after %.0f s, peaks:" % (time.time() - began), {n: mib(n, "VmHWM") for n in members})
     for n in gone:
-        log = open(c.procs[n]["log"], errors="replace").read()
+        log = open(c[n].log, errors="replace").read()
         at = max(log.find("out of memory"), log.find("cannot allocate"))
         print(
             n,
@@ -79,8 +79,8 @@ def test():
     again = []
     for _ in range(2 * (len(gone) == 3)):
         for n in members:
-            c.kill(n)
-            c.start(n)
+            c[n].kill()
+            c[n].start()
             cap(n)
         until(lambda: len(dead()) == 3, 25, 0.2)
         again.append(len(dead()))

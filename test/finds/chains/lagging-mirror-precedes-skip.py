@@ -4,11 +4,11 @@
 The chain adds a context, has an advertisement that its publisher has lost, and removes the context. After `skip --drop-earlier` the index never sees the
 addition. A mirror then announces that as its head. CONTROL=1: the mirror has the newest head."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, mirror, content = Cluster(), Chain(), Chain(), hashes("content", 50)
+    c, p, mirror, content = Cluster().up(), Chain(), Chain(), hashes("content", 50)
     s, mirror.blocks = c.serve(p), p.blocks
     c.admin("provider", "skip-missing", p.id)
     c.admin("provider", "allow-publisher", p.id, mirror.id)

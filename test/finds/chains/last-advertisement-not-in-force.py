@@ -4,13 +4,13 @@ MODE=superseded (default): it names one with Indexed false. MODE=rejected, MODE=
 TOLD=1 lets it pass one if the same answer says so, with PassedOver.
 CONTROL=1: the advertisement is sound and served."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "superseded")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     hs = hashes("h", 50)
@@ -27,10 +27,10 @@ def test():
         c.admin("provider", "skip-missing", ch.id)
     c.announce(s)
     want = ad if MODE == "superseded" else after
-    reached = until(lambda: c.get("/providers/" + ch.id).get("LastAdvertisement") == {"/": str(want)}, 20)
+    reached = until(lambda: c.worker_json("/providers/" + ch.id).get("LastAdvertisement") == {"/": str(want)}, 20)
     n = c.found(hs, ch.id)
     if os.environ.get("TOLD"):
-        passed = c.get("/providers/" + ch.id).get("PassedOver", 0)
+        passed = c.worker_json("/providers/" + ch.id).get("PassedOver", 0)
         return not reached or passed != (n < 50), "PassedOver is %d, and %d of 50 are found" % (passed, n)
     return reached and n < 50, "LastAdvertisement %s; it is %s, and %d of 50 are found" % (
         "has not reached it" if not reached else "names it" if want == ad else "has passed it",

@@ -4,16 +4,16 @@ second. The head adds to the one last announced, which ingestion.md says is enou
 MODE=unlisted: it lists no host, so it must wait until the operator accepts it.
 CONTROL=1: only the first is announced."""
 
-from ipni import *
+from rig import *
 
 UNLISTED = os.environ.get("MODE") == "unlisted"
 
 
 def test():
-    c, old, hs = Cluster(), Chain(), hashes("new", 50)
-    for n in c.named("ingest"):
-        c.kill(n)
-        c.start(n, "--poll", "2s")
+    c, old, hs = Cluster().up(), Chain(), hashes("new", 50)
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "2s")
     old.ad(b"a", hashes("a", 5))
     s = c.serve(old)
     c.publish(s)

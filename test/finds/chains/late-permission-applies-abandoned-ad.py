@@ -7,17 +7,17 @@ Promise (I20, B2; ingestion.md): an advertisement "leaves its list, and stays re
 Cause: only an op whose Previous is not the cursor calls abandonAfter (ledger/op.go). `provider skip` moves the cursor onto the new branch without an op.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, provider = Cluster(), Chain(), Key()
+    c, chain, provider = Cluster().up(), Chain(), Key()
     server, kept = c.serve(chain), hashes("kept", 5)
 
     def publish(state: str, *args: object, **fields: object) -> Cid:
         ad = chain.ad(*args, **fields)
         c.announce(server)
-        c.wait(ad, state)
+        c.await_state(ad, state)
         return ad
 
     c.admin("provider", "allow-publisher", provider.id, chain.id)
@@ -30,10 +30,10 @@ def test() -> tuple[bool, str]:
     server.missing.add(str(entries := chain.chunks(hashes("lost", 5))))
     lost = publish("waiting", b"lost", entries)
     c.admin("provider", "skip", chain.id)
-    c.wait(lost, "skipped")
+    c.await_state(lost, "skipped")
     head = publish("rejected", b"new", hashes("new", 5), provider=provider.id)
     c.admin("provider", "allow-publisher", provider.id, chain.id)
-    c.wait(head)
+    c.await_state(head)
     found = c.found(kept, provider.id)
     return found < 5, "the abandoned removal is %s, and %d of 5 acknowledged hashes are listed" % (c.state(abandoned), found)
 

@@ -3,11 +3,11 @@
 Its walk ends at B's advertisement, so A's earlier content is gone for good, while A's newest is acknowledged.
 CONTROL=1: the new key is allowed before the reset."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     A, B = Key(), Key()
@@ -38,7 +38,7 @@ def test():
     n = c.found(hs, A.id)
     line = "A's newest is %s and the chain %s; its first is %s, with %d of 100 found" % (c.state(new.head), c.chain_status(new)["State"], c.state(first), n)
     c.reset(A.id)
-    c.wait(new.head)
+    c.await_state(new.head)
     print("after a second reset:", c.found(hs, A.id))
     return n < 100, line
 

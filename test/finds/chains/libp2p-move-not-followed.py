@@ -11,10 +11,10 @@ MODE = os.environ.get("MODE", "stale")
 
 
 def test():
-    c = Cluster()
-    for n in c.named("ingest"):
-        c.kill(n)
-        c.start(n, "--poll", "2s")
+    c = Cluster().up()
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "2s")
     serve = lambda ch: c.serve(ch) if CONTROL else Bridge(c, ch, os.environ.get("TRANSPORT", "tcp"))
     inner = lambda s: getattr(s, "server", s)
     old = seeded_chain()
@@ -41,7 +41,7 @@ def test():
     got, state, asked = (c.found(a, old.id), c.found(b, old.id)), c.state(ad), inner(t).requests
     print(c.chain_status(new))
     s.stop()
-    c.wait(ad, seconds=60)
+    c.await_state(ad, seconds=60)
     print("with the old process stopped:", c.found(a, old.id), "removed and", c.found(b, old.id), "new are found")
     return got != (0, 50), "%d of 50 removed and %d of 50 new hashes found; the advertisement is %s; the new address had %d requests" % (*got, state, asked)
 

@@ -4,11 +4,11 @@ That is applied, as the provider's own move with a new chain would be, and its r
 MODE=moved: the provider is up at a new HTTP address, where it has yet to publish. CONTROL=1: the server stays up.
 MODE=stepwise: the stranger first serves a head from before the removal. MODE=add: its chain only adds, and that stale content is found."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, true, hs = Cluster(), Chain(), hashes("now", 50)
+    c, true, hs = Cluster().up(), Chain(), hashes("now", 50)
     other = Chain(true.key)
     mode, stale = os.environ.get("MODE"), hashes("x", 5)
     other.ad(b"a", stale)

@@ -3,13 +3,13 @@
 The gap removes a stored context A and, N advertisements later, advertises A again with the entries that it had.
 CONTROL=1: A comes back with other entries. N (default 1500) is the number of small advertisements between."""
 
-from ipni import *
+from rig import *
 
 N = int(os.environ.get("N", "1500"))
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     hs = hashes("a", 20)
@@ -33,7 +33,10 @@ def test():
     c.announce(s)
     freed = until(lambda: c.state(ch.head) == "acknowledged", 30, 0.5)
     return True, "the chain waited for 45 s; 30 s after skip-missing it is %s, the removal is %s, and the publisher has had %d requests" % (
-        "freed" if freed else "still stuck", c.state(removal), s.requests)
+        "freed" if freed else "still stuck",
+        c.state(removal),
+        s.requests,
+    )
 
 
 main(test)

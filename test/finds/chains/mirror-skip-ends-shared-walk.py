@@ -3,13 +3,13 @@
 serves everything and has no such order, yet B's addition and removal are lost for good, and B's later advertisement is acknowledged.
 MODE=skip: the mirror has no `skip-missing`. CONTROL=1: the mirror lacks nothing."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "standing")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     A, B = Key(), Key()

@@ -5,16 +5,16 @@ A mirror lacks an advertisement's entries, and the operator skips it there. The 
 Both are down for longer than --delete-after. The provider returns with every block, and the advertisement is rejected.
 MODE=both: the mirror returns too. CONTROL=1: the mirror lacks nothing."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "")
 
 
 def test():
-    c, own, mirror, other = Cluster(), Chain(), Chain(), Chain()
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "1s", "--delete-after", "4s")
+    c, own, mirror, other = Cluster().up(), Chain(), Chain(), Chain()
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "1s", "--delete-after", "4s")
     so, sm, content = c.serve(own), c.serve(mirror), hashes("content", 20)
     other.ad(b"other", hashes("other", 5))
     c.publish(c.serve(other))
@@ -30,9 +30,9 @@ def test():
         so.missing = sm.missing = {str(own.entries_of[ad])}
     c.announce(sm)
     if not CONTROL:
-        need(lambda: c.chain_status(mirror).get("State") == "waiting", 30, "the mirror to wait")
+        wait("the mirror to wait", lambda: c.chain_status(mirror).get("State") == "waiting", 30, 0.05)
         c.admin("provider", "skip", mirror.id)
-        c.wait(ad, "skipped")
+        c.await_state(ad, "skipped")
     so.frozen_head, so.missing = None, set()
     c.publish(so)
     own.ad(b"last", hashes("last", 5))
@@ -47,7 +47,7 @@ def test():
         c.publish(s)
     time.sleep(5)
     found = c.found(content, own.id)
-    return found < 20, "the head is %s, %d of 20 acknowledged hashes are found, and their advertisement is %s" % (c.state(own.head), found, c.status(ad))
+    return found < 20, "the head is %s, %d of 20 acknowledged hashes are found, and their advertisement is %s" % (c.state(own.head), found, c.ad_status(ad))
 
 
 main(test)

@@ -2,17 +2,17 @@
 """A provider moves its chain to a new HTTP address, announces it, and stays up there with nothing new. A stranger announces 32 dead addresses, and the
 workers are restarted. The address in use is forgotten, and --delete-after deletes the healthy provider. CONTROL=1: no stranger."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, other, hs = Cluster(), Chain(), Chain(), hashes("a", 50)
+    c, p, other, hs = Cluster().up(), Chain(), Chain(), hashes("a", 50)
 
     def restart():
-        for n in c.named("ingest"):
-            c.kill(n)
-        for n in c.named("ingest"):
-            c.start(n, "--poll", "1s", "--hide-after", "8s", "--delete-after", "12s")
+        for worker in c.workers:
+            worker.kill()
+        for worker in c.workers:
+            worker.start("--poll", "1s", "--hide-after", "8s", "--delete-after", "12s")
 
     restart()
     other.ad(b"o", hashes("o", 5))

@@ -10,11 +10,11 @@ where headPastCaches returns the cached head without an error.
 CONTROL=1 stops the old server.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, removed, added = Cluster(), Chain(), hashes("removed", 5), hashes("added", 5)
+    c, chain, removed, added = Cluster().up(), Chain(), hashes("removed", 5), hashes("added", 5)
     old, new = c.serve(chain), c.serve(chain)
     chain.ad(b"kept", hashes("kept", 5))
     c.publish(old)
@@ -22,7 +22,7 @@ def test() -> tuple[bool, str]:
     chain.ad(b"removed", removed)
     c.publish(new)
     cached = chain.signed_head()
-    c.admin("catalog", "backup", c.tmp + "/backup")
+    c.admin("catalog", "backup", c.root + "/backup")
     new.hook = lambda name, handler: name == "head" and "?" not in handler.path and handler.answer(200, cached)
     chain.ad(b"removed", remove=True)
     chain.ad(b"added", added)
@@ -38,17 +38,17 @@ def test() -> tuple[bool, str]:
             return handler.answer(200, cached)
         return handler.answer(502) if os.environ.get("MODE") == "502" else time.sleep(3)
 
-    need(lambda: shown() == (0, 5), 0, "both changes to show")
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
+    wait("both changes to show", lambda: shown() == (0, 5), 0)
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
     new.hook = cache
     if CONTROL:
         old.stop()
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex")
-    for name in c.procs:
-        c.start(name)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex")
+    for process in c.procs:
+        process.start()
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 90, 1):
         return False, "the index stays closed: %s" % c.chain_status(chain).get("Reason")
     got = shown()

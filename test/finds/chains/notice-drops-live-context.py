@@ -3,11 +3,11 @@
 The operator runs `provider reset --forget`, and the server answers 500 for the context's entries for 8 s. The notice, which "removes nothing",
 gets the context superseded for good: the head is acknowledged, and its hashes read as nobody's. CONTROL=1 leaves the notice out."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, old, new = Cluster(), Chain(), hashes("old", 50), hashes("new", 50)
+    c, p, old, new = Cluster().up(), Chain(), hashes("old", 50), hashes("new", 50)
     ad = p.ad(b"site", old)
     s = c.serve(p)
     c.publish(s)
@@ -16,7 +16,7 @@ def test():
     if not CONTROL:
         p.ad(notice, remove=True)
     c.publish(s)
-    need(lambda: c.found(old, p.id) == 50, 5, "the content before the reset")
+    wait("the content before the reset", lambda: c.found(old, p.id) == 50, 5, 0.05)
     s.hook = lambda name, h: name == str(p.entries_of[ad]) and h.answer(500)
     order = c.forget(p.id)
     for _ in range(4):

@@ -3,13 +3,13 @@
 and takes 9 s over any block. The worker asks each of them in turn for its advertisement, and meanwhile applies nothing: a removal that the provider
 announces and serves at home waits for minutes. CONTROL=1: the stranger's addresses answer at once."""
 
-from ipni import *
+from rig import *
 
 N = int(os.environ.get("N", "24"))
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     true = Chain()
     hs = hashes("a", 50)
     heads = [true.ad(b"c%d" % i, hashes("c%d" % i, 1)) for i in range(N)]
@@ -21,7 +21,7 @@ def test():
         t.frozen_head = true.signed_head(head)
         t.hook = lambda name, h: name != "head" and not CONTROL and time.sleep(9)
     body = json.dumps({"Cid": {"/": str(true.head)}, "Addrs": [b64(t.multiaddr()) for t in others]}).encode()
-    need(lambda: c.ingest("/announce", body, "PUT", {"Content-Type": "application/json"})[0] == 204, 30, "announce")
+    wait("announce", lambda: c.ask_worker("/announce", body, "PUT", {"Content-Type": "application/json"})[0] == 204, 30, 0.05)
     time.sleep(3)
     ad, began = true.ad(b"a", remove=True), time.time()
     c.announce(s)

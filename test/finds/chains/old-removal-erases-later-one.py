@@ -4,14 +4,14 @@
 Publisher A adds a context, removes it, and adds it again. Publisher B takes over. Both are down for longer than --delete-after.
 B returns and removes the context, which is acknowledged. Then A returns. CONTROL=1: A never removed that context."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, a, b, other, content = Cluster(), Key(), Chain(), Chain(), Chain(), hashes("content", 20)
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "1s", "--delete-after", "4s")
+    c, p, a, b, other, content = Cluster().up(), Key(), Chain(), Chain(), Chain(), hashes("content", 20)
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "1s", "--delete-after", "4s")
     sa, sb = c.serve(a), c.serve(b)
     other.ad(b"other", hashes("other", 5))
     c.publish(c.serve(other))
@@ -32,7 +32,7 @@ def test():
     c.publish(sb)
     sa.start()
     c.announce(sa)
-    need(lambda: c.state(a.head) in ("acknowledged", "superseded"), 40, "A's chain")
+    wait("A's chain", lambda: c.state(a.head) in ("acknowledged", "superseded"), 40, 0.05)
     time.sleep(3)
     found = c.found(content, p.id)
     return found, "B's removal is %s, and %d of its 20 hashes are found; A's addition is %s" % (c.state(b.head), found, c.state(a.head))

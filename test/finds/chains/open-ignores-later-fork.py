@@ -6,17 +6,17 @@ its own backup and goes on from there: a fork, which undoes nothing. `admin/orde
 MODE=restart: the publisher starts again with the same first advertisement, which is applied on top; the reindex loses that one.
 CONTROL=1: the chain goes on without a fork."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, restart = Cluster(), Chain(), os.environ.get("MODE") == "restart"
+    c, p, restart = Cluster().up(), Chain(), os.environ.get("MODE") == "restart"
     s, old, new = c.serve(p), hashes("old", 50), hashes("new", 50)
     first = p.ad(b"old", old)
     if restart:
         p.ad(b"old", remove=True)
     c.publish(s)
-    backup = c.tmp + "/backup"
+    backup = c.root + "/backup"
     c.admin("catalog", "backup", backup)
     if not restart:
         p.ad(b"old", remove=True)
@@ -26,18 +26,18 @@ def test():
         p.head = first
         if restart:
             c.announce(s)
-            c.wait(first, "waiting")
+            c.await_state(first, "waiting")
     p.ad(b"next", hashes("next", 50))
     c.publish(s)
     c.admin("provider", "deny", Key().id, "--unseen")  # any order saves admin/orders
     before = c.found(old, p.id), c.found(new, p.id)
-    for name, process in c.procs.items():
-        c.kill(name)
-        if process["role"] != "ingest":
-            shutil.rmtree(process["dir"])
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex")
-    for name in c.procs:
-        c.start(name)
+    for process in c.procs:
+        process.kill()
+        if process.role != "ingest":
+            shutil.rmtree(process.dir)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex")
+    for name in c.named():
+        c[name].start()
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 40, 1):
         refusal = c.admin("catalog", "open", check=False).stderr
         if CONTROL or p.id not in refusal:

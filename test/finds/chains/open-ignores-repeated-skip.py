@@ -5,18 +5,18 @@ After the backup a provider adds a context and removes another, both acknowledge
 loses nothing else. At the reindex the chain waits there again, and the same skip now loses all since the backup. The manual says that `open` refuses
 if a chain has "skipped something since the backup". CONTROL=1: only its entries are missing, under `skip-missing`, and `open` does refuse."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, a, gone, new = Cluster(), Chain(), hashes("gone", 50), hashes("new", 50)
-    s, backup = c.serve(a), c.tmp + "/backup"
+    c, a, gone, new = Cluster().up(), Chain(), hashes("gone", 50), hashes("new", 50)
+    s, backup = c.serve(a), c.root + "/backup"
 
     def skip():
         if not CONTROL:
-            need(lambda: c.chain_status(a).get("Blocked") == {"/": str(missing)}, 40, "the wait")
+            wait("the wait", lambda: c.chain_status(a).get("Blocked") == {"/": str(missing)}, 40, 0.05)
             c.admin("provider", "skip", a.id, "--drop-earlier")
-        c.wait(a.head)
+        c.await_state(a.head)
 
     a.ad(b"gone", gone)
     c.publish(s)
@@ -33,13 +33,13 @@ def test():
     skip()
     if (c.found(new, a.id), c.found(gone, a.id)) != (50, 0):
         raise SetupFailed("the advertisements had no effect")
-    for name, process in c.procs.items():
-        c.kill(name)
-        if process["role"] != "ingest":
-            shutil.rmtree(process["dir"])
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex")
-    for name in c.procs:
-        c.start(name)
+    for process in c.procs:
+        process.kill()
+        if process.role != "ingest":
+            shutil.rmtree(process.dir)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex")
+    for name in c.named():
+        c[name].start()
     skip()
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 15, 1):
         return False, "`open` refuses: " + c.admin("catalog", "open", check=False).stderr.split("\n")[0]

@@ -6,17 +6,17 @@ CONTROL=1: the fork's second advertisement is missing, not its first.
 Promise (I20, B2). Cause: only readList copies the chain's Blind, and giveUpAd leaves open lists alone (ledger/list.go, op.go).
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, provider = Cluster(), Chain(), Key()
+    c, chain, provider = Cluster().up(), Chain(), Key()
     server, kept = c.serve(chain), hashes("kept", 5)
 
     def publish(state: str, *args: object, **fields: object) -> Cid:
         ad = chain.ad(*args, **fields)
         c.announce(server)
-        c.wait(ad, state, 15)
+        c.await_state(ad, state, 15)
         return ad
 
     c.admin("provider", "allow-publisher", provider.id, chain.id)

@@ -3,13 +3,13 @@
 of the same key, which this index never read. It is applied on top. Its removal wipes acknowledged content, and its addresses replace the true ones.
 MODE=branch: it is an abandoned branch of the same chain. CONTROL=1: the true server also has the other chain's blocks (not its head)."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "chain")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     true = Chain()
     other = Chain(true.key)
     hs, stale = hashes("now", 50), hashes("then", 50)
@@ -37,7 +37,7 @@ def test():
     return got != (50, 0), "the true head is %s, with %d of 50 found; %d of 50 of the other's are found; the provider is at %s" % (
         c.state(ad),
         *got,
-        c.get("/providers/" + true.id)["AddrInfo"]["Addrs"],
+        c.worker_json("/providers/" + true.id)["AddrInfo"]["Addrs"],
     )
 
 

@@ -6,11 +6,11 @@ Promise (I14, B1): a stranger's address only costs time.
 Cause: askNewAddrs (fetch/fork.go) asks none once two addresses have served a head. So the provider's has served none, and othersAgree leaves it out.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, content = Cluster(), Chain(), hashes("new", 5)
+    c, chain, content = Cluster().up(), Chain(), hashes("new", 5)
     c.admin("provider", "skip-missing", "--all")
     relay, own = c.serve(chain), c.serve(chain)
     chain.ad(b"first", hashes("first", 5))
@@ -19,7 +19,7 @@ def test() -> tuple[bool, str]:
     for other in others:
         other.missing = relay.missing
         c.announce(other)
-        need(lambda: other.requests, 20, "a relay to be asked")
+        wait("a relay to be asked", lambda: other.requests, 20, 0.05)
     chain.ad(b"between", hashes("between", 5))
     c.publish(relay)
     time.sleep(3)

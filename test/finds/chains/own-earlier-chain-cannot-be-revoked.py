@@ -5,7 +5,7 @@
 After `provider reset --forget` the rebuild waits for that one. `revoke-publisher` must free it, and drop that chain's content.
 CONTROL=1: the earlier publisher has a key of its own."""
 
-from ipni import *
+from rig import *
 
 
 def import_with_earlier(c, provider, earlier, present):
@@ -31,14 +31,14 @@ def import_with_earlier(c, provider, earlier, present):
 
 
 def test():
-    c, a, b, content = Cluster(), Chain(), Chain(), hashes("content", 50)
+    c, a, b, content = Cluster().up(), Chain(), Chain(), hashes("content", 50)
     provider, sa, sb = Key().id if CONTROL else a.id, c.serve(a), c.serve(b)
     a.ad(b"first", hashes("first", 50), provider=provider)
     b.ad(b"content", content, provider=provider)
     import_with_earlier(c, provider, sa, sb)
     sa.stop()
     order, count = c.forget(provider), lambda: (c.found(hashes("first", 50), provider), c.found(content, provider))
-    need(lambda: c.rebuild(provider).startswith("waiting"), 20, "the wait")
+    wait("the wait", lambda: c.rebuild(provider).startswith("waiting"), 20, 0.05)
     print(c.rebuild(provider))
     before = count()
     c.admin("provider", "revoke-publisher", provider, a.id)

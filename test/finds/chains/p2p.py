@@ -1,7 +1,7 @@
 """Publishers on libp2p, through the Go program in bridge/. It is built with the module files of the checkout in SRC."""
 
 import atexit
-from ipni import *
+from rig import *
 
 _tmp = tempfile.mkdtemp(prefix="bridge-")
 _running = []
@@ -40,8 +40,7 @@ class Bridge:
 
     def __init__(self, cluster, chain, transport="tcp"):
         self.chain, self.server = chain, cluster.serve(chain)
-        cluster.next_port += 1
-        self.listen = LISTEN[transport] % cluster.next_port
+        self.listen = LISTEN[transport] % cluster.take_port()
         self.start()
 
     def start(self):

@@ -192,7 +192,7 @@ def workers_die(c: Cluster) -> None:
         release(p, ads[100 * i : 100 * i + 100])
         time.sleep(i * 0.3)
         for name in c.named("ingest")[: 1 + i % 2]:
-            c.kill(name), c.start(name)
+            c[name].kill(), c[name].start()
     ends_with(p, labels)
 
 

@@ -16,11 +16,11 @@ although that address is in use, and delivered the live cursor.
 CONTROL=1 has the new server refuse connections for those 12 s.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, old, new = Cluster(), Chain(), hashes("old", 20), hashes("new", 20)
+    c, chain, old, new = Cluster().up(), Chain(), hashes("old", 20), hashes("new", 20)
     first, second = c.serve(chain), c.serve(chain)
     chain.ad(b"kept", hashes("kept", 20))
     chain.ad(b"old", old)
@@ -35,7 +35,7 @@ def test() -> tuple[bool, str]:
     def shown() -> tuple[int, int]:
         return c.found(old, chain.id), c.found(new, chain.id)
 
-    need(lambda: shown() == (0, 20), 0, "the move")
+    wait("the move", lambda: shown() == (0, 20), 0)
     time.sleep(1)
     back = time.time() + 12
     if CONTROL:
@@ -52,7 +52,7 @@ def test() -> tuple[bool, str]:
         if (now := shown()) != (0, 20):
             wrong = now
         time.sleep(0.2)
-    need(lambda: succeeds(order, 1), 0, "the rebuild")
+    wait("the rebuild", lambda: succeeds(order, 1), 0)
     c.announce(second)
     until(lambda: shown() == (0, 20), 20, 0.5)
     seen = "the rebuild succeeded with %d of 20 removed hashes and %d of 20 acknowledged ones in answers. After the server is back and announces: %d and %d, and the head is %s"

@@ -10,16 +10,16 @@ case = cases.append
 
 
 def cluster():
-    c = Cluster(*["--format", "ipni"] * (MODE == "ipni"), release=os.environ["OLD_BIN_AB2859B"] if MODE == "upgrade" else None)
+    c = Cluster().up(*["--format", "ipni"] * (MODE == "ipni"), release=os.environ["OLD_BIN_AB2859B"] if MODE == "upgrade" else None)
     c.admin("provider", "skip-missing", "--all")
     c.admin("catalog", "small-contexts", "8")
     c.earlier = Provider(c)
     c.skipped = postpone(c.earlier, "skipped")
     if MODE == "upgrade":
         c.upgrade()
-        for name in c.procs:
-            c.start(name)
-        need(lambda: c.admin("status", check=False).returncode == 0, 90, "a healthy cluster")
+        for process in c.procs:
+            process.start()
+        wait("a healthy cluster", lambda: c.admin("status", check=False).returncode == 0, 90, 0.05)
     return c
 
 
@@ -107,7 +107,7 @@ def small_and_large(c):
         serve(p)
         for ad in ads:
             p.awaits(ad)
-    found = c.find([h for label in ("small", "first", "second") for h in p.hashes(label)])
+    found = c.records([h for label in ("small", "first", "second") for h in p.hashes(label)])
     expect(lambda: all([base64.b64decode(r["metadata"]) for r in records] == [metadata] for records in found), "the records are %s" % found)
     for context in "small", "grows":
         p.remove(context)
@@ -121,7 +121,7 @@ def over_quota(c):
     p.order("quota", "--hashes", "7")
     ad = postpone(p, "late")
     serve(p)
-    expect(lambda: "quota of 7" in c.status(ad)["Reason"], lambda: "the status is %s" % c.status(ad), 20)
+    expect(lambda: "quota of 7" in c.ad_status(ad)["Reason"], lambda: "the status is %s" % c.ad_status(ad), 20)
     p.shows("next")
     p.order("quota", "--reset")
     paid(p, ad, "late next")
@@ -189,9 +189,9 @@ def workers_are_lost(c):
     p = Provider(c)
     for n, worker in enumerate(c.named("ingest")):
         ad = postpone(p, "late%d" % n)
-        c.kill(worker)
+        c[worker].kill()
         paid(p, ad, " ".join(p.labels))
-        c.start(worker)
+        c[worker].start()
 
 
 def deleted_for_silence(c):

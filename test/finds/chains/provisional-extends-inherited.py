@@ -3,11 +3,11 @@
 A provisional branch may not change the provider's extended providers, but does if it has none now. So every hash
 that the true chain has advertised lists a peer that never had it. CONTROL=1: the true chain has an extended provider."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, true, hs = Cluster(), Chain(), hashes("now", 50)
+    c, true, hs = Cluster().up(), Chain(), hashes("now", 50)
     earlier, former = Chain(true.key), Key()
     itself = (true.key, ["/dns4/a.example/tcp/1"], BITSWAP)
     earlier.ad(extended=[itself, (former, ["/dns4/former.example/tcp/1"], BITSWAP)])

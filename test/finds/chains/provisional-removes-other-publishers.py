@@ -4,11 +4,11 @@ up to a head that only adds, which becomes a provisional branch. The new publish
 The stranger serves the next head, which removes a context of that name. It counts as the branch's own, since it is newer, and is wiped.
 CONTROL=1: the new publisher adds the context before the stranger's fork."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, own, hs = Cluster(), Chain(), hashes("now", 50)
+    c, own, hs = Cluster().up(), Chain(), hashes("now", 50)
     earlier, successor = Chain(own.key), Chain()
     own.ad(b"a", hashes("a", 5))
     earlier.ad(b"x", hashes("x", 5))
@@ -24,15 +24,18 @@ def test():
     if CONTROL:
         add()
     until(lambda: c.announce(stranger) or until(lambda: c.state(earlier.head) == "acknowledged", 2, 0.2), 60)
-    need(lambda: "provider accept" in c.chain_status(own).get("Reason", ""), 20, "the fork to be judged")
+    wait("the fork to be judged", lambda: "provider accept" in c.chain_status(own).get("Reason", ""), 20, 0.05)
     if not CONTROL:
         add()
-    need(lambda: c.found(hs, own.id) == 50, 5, "the new publisher's content")
+    wait("the new publisher's content", lambda: c.found(hs, own.id) == 50, 5, 0.05)
     earlier.ad(b"site", remove=True)
     c.announce(stranger)
     until(lambda: c.state(earlier.head) == "acknowledged", 10, 0.2)
     got = c.found(hs, own.id)
-    return got != 50 or c.found(hashes("x", 5), own.id) > 0, "%d of 50 acknowledged hashes are found; the stranger's removal is %s" % (got, c.state(earlier.head))
+    return got != 50 or c.found(hashes("x", 5), own.id) > 0, "%d of 50 acknowledged hashes are found; the stranger's removal is %s" % (
+        got,
+        c.state(earlier.head),
+    )
 
 
 main(test)

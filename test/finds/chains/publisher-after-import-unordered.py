@@ -4,7 +4,7 @@
 The import names A before B. Later C takes over and removes B's context. All answer throughout, A within 0.3 s.
 `provider reset --forget` reads C at once, since the import's list lacks it. CONTROL=1: B makes the removal itself."""
 
-from ipni import *
+from rig import *
 
 
 def import_with_earlier(c, provider, earlier, present):
@@ -30,7 +30,7 @@ def import_with_earlier(c, provider, earlier, present):
 
 
 def test():
-    c, provider, a, b, gone = Cluster(), Key().id, Chain(), Chain(), hashes("gone", 50)
+    c, provider, a, b, gone = Cluster().up(), Key().id, Chain(), Chain(), hashes("gone", 50)
     sa, sb = c.serve(a), c.serve(b)
     a.ad(b"first", hashes("first", 50), provider=provider)
     b.ad(b"gone", gone, provider=provider)
@@ -42,7 +42,7 @@ def test():
     sa.hook = lambda name, handler: time.sleep(0.3)
     c.admin("provider", "reset", provider, "--forget")
     for ad in (b.head, removal):
-        c.wait(ad, seconds=100)
+        c.await_state(ad, seconds=100)
     time.sleep(2)
     found = c.found(gone, provider)
     return found, "%d of 50 removed hashes are found, and the removal is %s" % (found, c.state(removal))

@@ -9,7 +9,7 @@ so it always meets the limit, and doubtHead keeps the chain from catching up. Ev
 CONTROL=1 has no limit.
 """
 
-from ipni import *
+from rig import *
 
 NGINX = """daemon off; master_process off; user root; pid {tmp}/nginx.pid; error_log stderr; events {{}}
 http {{ access_log off; client_body_temp_path {tmp}/body; proxy_temp_path {tmp}/proxy; limit_req_zone $binary_remote_addr zone=ads:1m rate={rate}r/s;
@@ -18,14 +18,14 @@ http {{ access_log off; client_body_temp_path {tmp}/body; proxy_temp_path {tmp}/
 
 
 def test() -> tuple[bool, str]:
-    c, chain = Cluster(), Chain()
+    c, chain = Cluster().up(), Chain()
     server, limit = c.serve(chain), "limit_req zone=ads;" * (not CONTROL)
-    with open(c.tmp + "/nginx.conf", "w") as f:
+    with open(c.root + "/nginx.conf", "w") as f:
         rate, status = os.environ.get("RATE", "2"), os.environ.get("STATUS", "429")
-        f.write(NGINX.format(tmp=c.tmp, port=PORT + 60, origin=server.port, limit=limit, rate=rate, status=status))
-    c.commands.append(spawn(["nginx", "-c", f.name], c.tmp + "/nginx.log"))
+        f.write(NGINX.format(tmp=c.root, port=PORT + 60, origin=server.port, limit=limit, rate=rate, status=status))
+    c.children.append(spawn(["nginx", "-c", f.name], c.root + "/nginx.log"))
     server.port = PORT + 60  # which is the one announced
-    need(lambda: request("http://127.0.0.1:%d/" % server.port)[0], 10, "nginx")
+    wait("nginx", lambda: request("http://127.0.0.1:%d/" % server.port)[0], 10, 0.05)
     chain.ad(b"one", hashes("one", 5))
     chain.ad(b"two", hashes("two", 5))
     c.publish(server)

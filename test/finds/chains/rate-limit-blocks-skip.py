@@ -12,13 +12,13 @@ CONTROL=1 has no rate limit.
 
 from typing import Any
 
-from ipni import *
+from rig import *
 
 RATE, CODE = float(os.environ.get("RATE", 10)), int(os.environ.get("CODE", 503))
 
 
 def test() -> tuple[bool, str]:
-    c, chain, removed = Cluster(), Chain(), hashes("removed", 5)
+    c, chain, removed = Cluster().up(), Chain(), hashes("removed", 5)
     server, lock, allowed, answers = c.serve(chain), threading.Lock(), [0.0], []
     chain.ad(b"removed", removed)
     c.publish(server)
@@ -38,7 +38,11 @@ def test() -> tuple[bool, str]:
     began = time.time()
     through = until(lambda: c.state(chain.head) == "acknowledged", 70, 0.5)
     return not through, "after %d s and %d answers of 404, %d of 5 removed hashes are listed: %s" % (
-        time.time() - began, len(answers), c.found(removed, chain.id), c.chain_status(chain).get("Reason", ""))
+        time.time() - began,
+        len(answers),
+        c.found(removed, chain.id),
+        c.chain_status(chain).get("Reason", ""),
+    )
 
 
 main(test)

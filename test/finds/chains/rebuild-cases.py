@@ -451,7 +451,7 @@ def busy_chain(c):
             n += 1
             time.sleep(0.05)
     p.ends(order, 0), p.publish()
-    expect(lambda: len(c.find(p.hashes("moving"))[0]) == 1, "a removal was lost")
+    expect(lambda: len(c.records(p.hashes("moving"))[0]) == 1, "a removal was lost")
 
 
 def took_turns(c):
@@ -547,9 +547,9 @@ def statuses_follow_the_swap(c):
     p.chain.head = trunk
     head = p.add("branch")
     p.publish()
-    before = c.get("/providers/" + p.id)
+    before = c.worker_json("/providers/" + p.id)
     p.forget()
-    after, contexts = c.get("/providers/" + p.id), c.get("/providers/%s/contexts" % p.id)["Contexts"]
+    after, contexts = c.worker_json("/providers/" + p.id), c.worker_json("/providers/%s/contexts" % p.id)["Contexts"]
     expect(lambda: c.state(abandoned) != "acknowledged", "an advertisement whose content was dropped is acknowledged")
     expect(lambda: after["LastAdvertisement"] == {"/": str(head)} and after["Contexts"] == len(contexts) == 2, "/providers gives %s" % after)
     expect(lambda: after["LastAdvertisementTime"] > before["LastAdvertisementTime"], "readers that cache by LastAdvertisementTime miss the swap")

@@ -4,11 +4,11 @@ cache may, that is followed as a fork, and its old removal wipes content that wa
 
 CONTROL=1 leaves out the rebuild, so the old head is known to be applied."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, chain, site = Cluster(), Chain(), hashes("site", 20)
+    c, chain, site = Cluster().up(), Chain(), hashes("site", 20)
     server = c.serve(chain)
     trunk = chain.ad(b"trunk", hashes("trunk", 1))
     abandoned = chain.ad(b"site", remove=True)
@@ -17,7 +17,7 @@ def test():
     chain.ad(b"site", site)
     c.publish(server)
     if not CONTROL:
-        need(lambda: succeeds(c.forget(chain.id)), 0, "the rebuild")
+        wait("the rebuild", lambda: succeeds(c.forget(chain.id)), 0)
     chain.head = abandoned
     c.announce(server)
     until(lambda: c.found(site, chain.id) < len(site), 15, 0.5)

@@ -39,7 +39,7 @@ def queued_is_not_acknowledged(c):
     p.allow()
     behind = p.add("behind")
     host.add("more"), host.publish()
-    expect(lambda: c.state(behind) in ("queued", "waiting"), lambda: "behind the list: %s" % c.status(behind))
+    expect(lambda: c.state(behind) in ("queued", "waiting"), lambda: "behind the list: %s" % c.ad_status(behind))
     host.order("skip")
     p.awaits(behind), p.awaits(slow, "skipped")
     p.shows("behind")
@@ -352,7 +352,7 @@ def long_list(c):
         p.add("moving", into="c%d" % i), p.remove("c%d" % (i - 1))
     p.publish(state="rejected")
     p.allow(), p.awaits(p.chain.head, seconds=90)
-    expect(lambda: [r["context_id"] for r in c.find(p.hashes("moving"))[0]] == [b64(b"c699")], "the list was not applied whole")
+    expect(lambda: [r["context_id"] for r in c.records(p.hashes("moving"))[0]] == [b64(b"c699")], "the list was not applied whole")
 
 
 def list_survives_a_reindex(c):

@@ -4,11 +4,11 @@
 The chain: add `short` (whose entries the publisher has dropped), remove `old`, add `new`, add `slow` (503 for now), remove `short`.
 `short` is superseded, so nodes keep `old`, but `new` shows. That lasts as long as `slow` takes. CONTROL=1 serves `short`."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, old, new = Cluster(), Chain(), hashes("old", 50), hashes("new", 50)
+    c, p, old, new = Cluster().up(), Chain(), hashes("old", 50), hashes("new", 50)
     s = c.serve(p)
     p.ad(b"old", old)
     c.publish(s)

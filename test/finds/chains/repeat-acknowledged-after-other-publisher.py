@@ -5,11 +5,11 @@ Publisher B adds a context and removes it. It loses its state, and advertises th
 repeat is `waiting`. But an earlier publisher, long since stopped and revoked, once served a chain of its own, so it reads `acknowledged` for good.
 CONTROL=1: there was no earlier publisher."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, a, b, content = Cluster(), Key(), Chain(), Chain(), hashes("content", 50)
+    c, p, a, b, content = Cluster().up(), Key(), Chain(), Chain(), hashes("content", 50)
     sa, sb = c.serve(a), c.serve(b)
     if not CONTROL:
         c.admin("provider", "allow-publisher", p.id, a.id)
@@ -24,7 +24,7 @@ def test():
     b.head = None
     again = b.ad(b"deal", content, provider=p.id)
     c.announce(sb)
-    need(lambda: c.chain_status(b).get("State") == "unfollowed", 20, "a worker to see the repeat")
+    wait("a worker to see the repeat", lambda: c.chain_status(b).get("State") == "unfollowed", 20, 0.05)
     time.sleep(5)
     state, found = c.state(again), c.found(content, p.id)
     return state == "acknowledged" and found < 50, "the advertisement is %s, and %d of its 50 hashes are found" % (state, found)

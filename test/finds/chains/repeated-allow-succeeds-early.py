@@ -3,13 +3,13 @@
 
 Extended provider E is denied. Two nodes of a group are down, so nothing is published, and the third goes on answering.
 `provider allow E` fails with "lookups do not show it yet". The same command then exits 0, and E is still in no answer.
-CONTROL=1 does this with the main provider, for which the second command fails too. Imports lib/ipni.py."""
+CONTROL=1 does this with the main provider, for which the second command fails too."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     chain, e = Chain(), Key()
     server, content = c.serve(chain), hashes("a", 20)
     chain.ad(b"a", content, extended=[(chain.key, [], b""), (e, ["/dns4/e.example/tcp/1"], b"")])
@@ -19,7 +19,7 @@ def test():
         raise SetupFailed("not found before the denial")
     c.admin("provider", "deny", who)
     for name in c.named("node")[1:]:
-        c.kill(name)
+        c[name].kill()
     runs = [c.admin("provider", "allow", who, "--wait", "4s", check=False) for _ in range(2)]
     found = c.found(content, who)
     return runs[1].returncode == 0 and found < 20, "`provider allow` exited with %s; lookups show it for %d of 20 hashes" % (

@@ -5,13 +5,13 @@ although it lists its host, which by its name is not the stranger's.
 MODE=unlisted: it lists no host, so it must wait until the operator accepts it.
 CONTROL=1: the stranger's address is announced, but dead."""
 
-from ipni import *
+from rig import *
 
 UNLISTED = os.environ.get("MODE") == "unlisted"
 
 
 def test():
-    c, old, hs = Cluster(), Chain(), hashes("new", 50)
+    c, old, hs = Cluster().up(), Chain(), hashes("new", 50)
     old.ad(b"a", hashes("a", 5))
     s, t = c.serve(old), c.serve(old)
     c.publish(s)

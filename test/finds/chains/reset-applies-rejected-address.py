@@ -3,13 +3,13 @@
 so the addresses that "had no effect" replace those of all the provider's content. MODE=skipped: the same for one that the operator skipped.
 CONTROL=1: the later removal is of another context."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "rejected")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     hs = hashes("a", 20)
@@ -20,13 +20,13 @@ def test():
         s.missing.add(str(ch.entries_of[bad]))
         c.admin("provider", "skip-missing", ch.id)
     c.announce(s)
-    c.wait(bad, MODE)
+    c.await_state(bad, MODE)
     ch.ad(b"y" if CONTROL else b"x", remove=True, addrs=[])
     c.publish(s)
-    before = c.find(hs)[0][0]["addrs"]
+    before = c.records(hs)[0][0]["addrs"]
     c.reset(ch.id)
-    c.wait(ch.head)
-    after = c.find(hs)[0][0]["addrs"]
+    c.await_state(ch.head)
+    after = c.records(hs)[0][0]["addrs"]
     return before != after, "before the reset %s, after it %s; the %s advertisement is now %s" % (before, after, MODE, c.state(bad))
 
 

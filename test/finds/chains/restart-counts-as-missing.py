@@ -11,7 +11,7 @@ CONTROL=1 answers 503 in place of the first 404s.
 
 from concurrent.futures import ThreadPoolExecutor
 
-from ipni import *
+from rig import *
 
 
 def loses_change(c: Cluster, outage: int) -> bool:
@@ -40,13 +40,13 @@ def loses_change(c: Cluster, outage: int) -> bool:
 
     server.hook, server.frozen_head = restarting, None
     c.announce(server)
-    c.wait(chain.head, seconds=90)
+    c.await_state(chain.head, seconds=90)
     say("%.2f s of failures, an outage of %d s, and %.2f s of 404s: %s" % (early[-1] - early[0], outage, late[-1] - late[0], c.state(ad)))
     return (c.found(old, chain.id), c.found(new, chain.id)) != (0, 5)
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     with ThreadPoolExecutor(6) as pool:
         lost = sum(pool.map(lambda outage: loses_change(c, outage), range(3, 9)))
     return lost > 0, "%d of 6 providers lost changes, after under 0.5 s of 404s" % lost

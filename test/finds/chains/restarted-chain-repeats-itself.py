@@ -6,13 +6,13 @@ MODE=address: no removal at all. The provider went from address 1 to 2, and rest
 The last two cannot be told from a replay, so it is enough that they stop being acknowledged.
 CONTROL=1: the new chain's first advertisement differs by one more address."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "add")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     old = Chain()
     s = c.serve(old)
     a, b, d = hashes("a", 50), hashes("b", 50), hashes("d", 50)
@@ -34,7 +34,7 @@ def test():
     c.publish(s)
     time.sleep(3)
     if MODE == "address":
-        got = c.find(a)[0][0]["addrs"]
+        got = c.records(a)[0][0]["addrs"]
         return one[0] not in got and c.state(first) == "acknowledged", "the newest advertisement is %s and names %s; lookups give %s" % (
             c.state(first),
             one,
@@ -65,10 +65,10 @@ def test():
     look("metadata for the first's context")
     state = c.state(first)
     c.reset(new.id)
-    c.wait(update)
+    c.await_state(update)
     look("after reset")
     c.admin("provider", "reset", "--forget", new.id)
-    c.wait(update)
+    c.await_state(update)
     look("after reset --forget")
     return got != [50] * 3, "the first is %s; of three acknowledged advertisements, %s of 50 hashes each are found" % (state, got)
 

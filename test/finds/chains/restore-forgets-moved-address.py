@@ -3,29 +3,29 @@
 with --reindex, and --keep is a newer backup. The new address is not kept, so the provider's content never comes back.
 CONTROL=1: it publishes once at the new address."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, hs = Cluster(), Chain(), hashes("a", 50)
+    c, p, hs = Cluster().up(), Chain(), hashes("a", 50)
     p.ad(b"a", hs)
     s = c.serve(p)
     c.publish(s)
-    c.admin("catalog", "backup", c.tmp + "/older")
+    c.admin("catalog", "backup", c.root + "/older")
     t = c.serve(p)
     s.stop()
     if CONTROL:
         p.ad(b"b", hashes("b", 5))
     c.publish(t)
-    need(lambda: t.requests, 20, "a request at the new address")
+    wait("a request at the new address", lambda: t.requests, 20, 0.05)
     time.sleep(3)
-    c.admin("catalog", "backup", c.tmp + "/newer")
-    for name, process in c.procs.items():
-        c.kill(name)
-        shutil.rmtree(process["dir"])
-    c.run("catalog", "restore", c.tmp + "/older", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.tmp + "/newer", "--reindex")
-    for name in c.procs:
-        c.start(name)
+    c.admin("catalog", "backup", c.root + "/newer")
+    for process in c.procs:
+        process.kill()
+        shutil.rmtree(process.dir)
+    c.run("catalog", "restore", c.root + "/older", "--dir", c["catalog-1"].dir, "--keep", c.root + "/newer", "--reindex")
+    for name in c.named():
+        c[name].start()
     asked = t.requests
     opened = until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 35, 1)
     print(c.chain_status(p))

@@ -13,17 +13,17 @@ round.catchUp (ingest/chain/round.go) calls unheard for any missing head, so the
 CONTROL=1 leaves the header out.
 """
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "hide")
 
 
 def test() -> tuple[bool, str]:
-    c, chain, other = Cluster(), Chain(), Chain()
+    c, chain, other = Cluster().up(), Chain(), Chain()
     for i, name in enumerate(c.named("ingest")):
-        c.kill(name)
+        c[name].kill()
         if i == 0 or MODE != "limit":
-            c.start(name, "--poll", "1s", "--delete-after" if MODE == "delete" else "--hide-after", "20s")
+            c[name].start("--poll", "1s", "--delete-after" if MODE == "delete" else "--hide-after", "20s")
     other.ad(b"other", hashes("other", 5))
     c.publish(c.serve(other))
     server, content = c.serve(chain), hashes("old", 20)
@@ -45,7 +45,7 @@ def test() -> tuple[bool, str]:
         c.announce(server)
         time.sleep(2)
     seen = "%.0f s after %d requests for entries were refused, and none for the head, %d of %d acknowledged hashes are found; their status is %s"
-    return found < len(content), seen % (time.time() - began, len(refused), found, len(content), c.status(first))
+    return found < len(content), seen % (time.time() - began, len(refused), found, len(content), c.ad_status(first))
 
 
 main(test)

@@ -6,11 +6,11 @@ Promise (I22): on return its content appears.
 Cause: since 139600e1, takeTurn (ingest/chain/refill.go) gives a debt up only if Serves succeeds, and that takes a 404 for ?fresh= as final.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, kept = Cluster(), Chain(), hashes("kept", 5)
+    c, chain, kept = Cluster().up(), Chain(), hashes("kept", 5)
     server = c.serve(chain)
     server.hook = lambda name, h: not CONTROL and "?" in h.path and h.answer(404)
     lost = chain.ad(b"lost", hashes("lost", 5))
@@ -24,7 +24,7 @@ def test() -> tuple[bool, str]:
     new = chain.ad(b"new", hashes("new", 5))
     c.announce(server)
     back = until(lambda: c.found(kept, chain.id) == 5, 45, 1)
-    return not back, "%d of 5 served hashes are listed; the new advertisement is %s" % (c.found(kept, chain.id), c.status(new))
+    return not back, "%d of 5 served hashes are listed; the new advertisement is %s" % (c.found(kept, chain.id), c.ad_status(new))
 
 
 main(test)

@@ -5,17 +5,17 @@ Publisher A and a mirror serve a provider's chain on an open index. The mirror i
 and the provider is denied. Reindex, open. A's server is down when the provider is allowed. The mirror gives the entries, and they show.
 CONTROL=1: the mirror is not revoked."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, a, m, gone = Cluster(), Key(), Chain(), Chain(), hashes("gone", 50)
-    m.blocks, sa, sm, backup = a.blocks, c.serve(a), c.serve(m), c.tmp + "/backup"
+    c, p, a, m, gone = Cluster().up(), Key(), Chain(), Chain(), hashes("gone", 50)
+    m.blocks, sa, sm, backup = a.blocks, c.serve(a), c.serve(m), c.root + "/backup"
     for publisher in a, m:
         c.admin("provider", "allow-publisher", p.id, publisher.id)
     m.head = a.ad(b"gone", gone, provider=p.id, signer=p)
     c.publish(sa), c.publish(sm)
-    need(lambda: c.chain_status(m).get("State") == "idle", 20, "the mirror")
+    wait("the mirror", lambda: c.chain_status(m).get("State") == "idle", 20, 0.05)
     if not CONTROL:
         c.admin("provider", "revoke-publisher", p.id, m.id)
     c.admin("catalog", "backup", backup)
@@ -23,14 +23,14 @@ def test():
     c.publish(sa)
     m.head = removal
     c.admin("provider", "deny", p.id)
-    for name, process in c.procs.items():
-        c.kill(name)
-        if process["role"] != "ingest":
-            shutil.rmtree(process["dir"])
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex")
-    for name in c.procs:
-        c.start(name)
-    c.open()
+    for process in c.procs:
+        process.kill()
+        if process.role != "ingest":
+            shutil.rmtree(process.dir)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex")
+    for name in c.named():
+        c[name].start()
+    c.open(60, 0.05, check=True)
     c.announce(sa), c.announce(sm)
     time.sleep(5)
     print(*(c.chain_status(k) for k in (a, m)), sep="\n")

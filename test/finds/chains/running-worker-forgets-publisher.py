@@ -5,21 +5,21 @@ publisher unknown, and strikes it from its own list. Those that `catalog open` s
 succeeds without --force, and the others' acknowledged content reads as absent.
 CONTROL=1: the workers are stopped and started with the rest. FAST=1 polls every 2 s, and waits 5 s in place of the restore's 40."""
 
-from ipni import *
+from rig import *
 
 FAST = os.environ.get("FAST") == "1"
 
 
 def test():
-    c, early = Cluster(), Chain()
+    c, early = Cluster().up(), Chain()
     workers = c.named("ingest")
     for name in workers * FAST:
-        c.kill(name)
-        c.procs[name]["argv"] += ["--poll", "2s"]
-        c.start(name)
+        c[name].kill()
+        c[name].argv += ["--poll", "2s"]
+        c[name].start()
     early.ad(b"a", hashes("early", 5))
     c.publish(c.serve(early))
-    backup = c.tmp + "/backup"
+    backup = c.root + "/backup"
     c.admin("catalog", "backup", backup)
     late = [c.serve(Chain()) for _ in range(20)]
     for server in late:
@@ -27,24 +27,24 @@ def test():
         c.publish(server)
     time.sleep(1 if FAST else 25)
 
-    stopped = [name for name in c.procs if CONTROL or name not in workers]
+    stopped = [name for name in c.named() if CONTROL or name not in workers]
     for name in stopped:
-        c.kill(name)
+        c[name].kill()
         if name not in workers:
-            shutil.rmtree(c.procs[name]["dir"])
+            shutil.rmtree(c[name].dir)
     orders = c.dir + "/credentials/admin/orders"
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", orders, "--reindex", *["--nodes-stopped"] * FAST)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", orders, "--reindex", *["--nodes-stopped"] * FAST)
     time.sleep(5 * FAST)
     for name in stopped:
-        c.start(name)
-    need(lambda: c.state(early.head) == "acknowledged", 60, "the reindex")
+        c[name].start()
+    wait("the reindex", lambda: c.state(early.head) == "acknowledged", 60, 0.05)
     time.sleep(3)
     refusal = c.admin("catalog", "open", check=False).stderr
     listed = [server for server in late if server.chain.id in refusal]
     for server in listed:
         c.publish(server)
     if listed:
-        c.open()
+        c.open(60, 0.05, check=True)
     lost = sum(c.found(hashes(server.chain.id, 5), server.chain.id) < 5 for server in late)
     return lost, "open listed %d of 20 late publishers, and then succeeded without --force; the content of %d is absent" % (len(listed), lost)
 

@@ -6,19 +6,19 @@ catalog forget that the first one's last step is not published. A lookup begun a
 The nodes' syncs are slowed by 0.3 s (strace) to make that likely; FAST=1 leaves them alone, and shows it only now and then.
 CONTROL=1 leaves out the second order."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     chain, e, content = Chain(), Key(), hashes("a", 4500)
     server = c.serve(chain)
     for i, h in enumerate(content):
         chain.ad(b"%05d" % i, [h], extended=[(chain.key, [], b""), (e, ["/dns4/e.example/tcp/1"], b"")])
     c.announce(server)
-    c.wait(chain.head, seconds=120)
+    c.await_state(chain.head, seconds=120)
     gateway = "127.0.0.1:%d" % (PORT + 25)
-    c.own["gateway"] = subprocess.Popen([HUSHDEX, "gateway", "--index", c.info["find"][0], "--listen", gateway], stderr=subprocess.DEVNULL)
+    proxy = c.background([HUSHDEX, "gateway", "--index", c.find_urls[0], "--listen", gateway], "gateway.log")
     shows = lambda: e.id.encode() in request("http://%s/routing/v1/providers/%s" % (gateway, Cid(b"\x01\x55" + content[-1])))[1]
     tracers = [
         subprocess.Popen(
@@ -33,7 +33,7 @@ def test():
                 "-e",
                 "inject=fsync,fdatasync:delay_exit=300000",
                 "-p",
-                str(c.procs[n]["pid"]),
+                str(c[n].pid),
             ]
         )
         for n in ([] if os.environ.get("FAST") else c.named("node"))
@@ -41,7 +41,7 @@ def test():
     try:
         late = []
         for attempt in range(12):
-            need(shows, 20, "E in an answer")
+            wait("E in an answer", shows, 20, 0.05)
             time.sleep(0.5)
             second = threading.Timer(0.06 + 0.02 * attempt, c.admin, ("provider", "deny", "--unseen", Key().id))
             if not CONTROL:
@@ -49,14 +49,14 @@ def test():
             c.admin("provider", "deny", e.id)
             ended = time.time()
             if shows():
-                need(lambda: not shows(), 20, "the denial")
+                wait("the denial", lambda: not shows(), 20, 0.05)
                 late.append(round(time.time() - ended, 2))
             if not CONTROL:
                 second.join()
             c.admin("provider", "allow", e.id)
         return late, "after %d of 12 successful denials a later lookup returned the provider (for seconds: %s)" % (len(late), late)
     finally:
-        for child in tracers + [c.own["gateway"]]:
+        for child in tracers + [proxy]:
             child.kill()
 
 

@@ -8,11 +8,11 @@ Promise (I11, C7; ingestion.md): content that is moving does not disappear. The 
 Cause: lackingContexts.note (ledger/gap.go) empties the provider's list at any op of a chain that is in no gap, whichever chain listed the contexts.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, mirror, second, content = Cluster(), Chain(), Chain(), Chain(), hashes("content", 50)
+    c, chain, mirror, second, content = Cluster().up(), Chain(), Chain(), Chain(), hashes("content", 50)
     mirror.blocks = chain.blocks
     server, mirror_server, second_server = c.serve(chain), c.serve(mirror), c.serve(second)
     for publisher in mirror, second:
@@ -31,12 +31,12 @@ def test() -> tuple[bool, str]:
     chain.ad(b"B", remove=True)
     server.hook, server.missing = lambda name, h: name == str(chain.entries_of[x]) and h.answer(503), {str(chain.entries_of[b])}
     c.announce(server)
-    c.wait(b, "superseded")
-    c.wait(x, "waiting")
+    c.await_state(b, "superseded")
+    c.await_state(x, "waiting")
     server.stop()
     mirror.head = d
     c.publish(mirror_server)
-    need(lambda: c.found(content, chain.id) == 50, 0, "the content")
+    wait("the content", lambda: c.found(content, chain.id) == 50, 0)
     c.publish(second_server)
     mirror.head = removal
     c.announce(mirror_server)

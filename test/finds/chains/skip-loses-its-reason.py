@@ -10,11 +10,11 @@ Cause: in applier.failed (ingest/chain/entries.go), `done, err := a.supersede(..
 CONTROL=1 gives `provider skip` in place of the standing order.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain = Cluster(), Chain()
+    c, chain = Cluster().up(), Chain()
     server = c.serve(chain)
     chain.ad(b"first", hashes("first", 5))
     c.publish(server)
@@ -25,10 +25,10 @@ def test() -> tuple[bool, str]:
     ad = chain.ad(b"lost", chunk)
     c.announce(server)
     if CONTROL:
-        c.wait(ad, "waiting")
+        c.await_state(ad, "waiting")
         c.admin("provider", "skip", chain.id)
-    c.wait(ad, "skipped")
-    reason = c.status(ad)["Reason"]
+    c.await_state(ad, "skipped")
+    reason = c.ad_status(ad)["Reason"]
     return str(chunk) not in reason, "the reason is: " + reason
 
 

@@ -9,11 +9,11 @@ AllHeard comes next, and counts an awaited address as unheard. So it fails in ev
 CONTROL=1 lets the second address answer at once.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, dropped = Cluster(), Chain(), hashes("dropped", 5)
+    c, chain, dropped = Cluster().up(), Chain(), hashes("dropped", 5)
     home, copy = c.serve(chain), c.serve(chain)
     addrs = ["/ip4/127.0.0.1/tcp/%d/http" % home.port]
     chain.ad(b"first", hashes("first", 5), addrs=addrs)
@@ -21,7 +21,7 @@ def test() -> tuple[bool, str]:
     chain.ad(b"dropped", dropped, addrs=addrs)
     c.publish(home)
     c.announce(copy)
-    need(lambda: copy.requests, 20, "a request to the second address")
+    wait("a request to the second address", lambda: copy.requests, 20, 0.05)
     time.sleep(2)
     if not CONTROL:
         copy.hook = lambda *_: time.sleep(3)

@@ -4,17 +4,17 @@ Home is down for 6 s, once. From then on it gets 1 s and 2 s for a head, so it i
 MODE=polled (default): two workers, and the removal is left to polling. MODE=one: one worker, and it is announced.
 CONTROL=1: home is never down."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "polled")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     for i, n in enumerate(c.named("ingest")):
-        c.kill(n)
+        c[n].kill()
         if i == 0 or MODE != "one":
-            c.start(n, "--poll", "2s")
+            c[n].start("--poll", "2s")
     true, hs = Chain(), hashes("a", 50)
     true.ad(b"a", hs)
     s = c.serve(true)

@@ -14,11 +14,11 @@ And Client.block lets a request for a block go on past 10 s only at the address 
 CONTROL=1 stops the old server.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, old, new = Cluster(), Chain(), hashes("old", 20), hashes("new", 20)
+    c, chain, old, new = Cluster().up(), Chain(), hashes("old", 20), hashes("new", 20)
     first, second = c.serve(chain), c.serve(chain)
     chain.ad(b"old", old)
     c.publish(first)

@@ -2,13 +2,13 @@
 """Entries that were postponed over a minute ago are never indexed, if their server then needs 12 s for each. CONTROL=1: it needs 2 s.
 MODE=far: it needs 0.3 s, and is asked for a thousand, which must take no more than a minute."""
 
-from ipni import *
+from rig import *
 
 FAR = os.environ.get("MODE") == "far"
 
 
 def test() -> tuple[bool, str]:
-    c, chain = Cluster(), Chain()
+    c, chain = Cluster().up(), Chain()
     server, uploads = c.serve(chain), [hashes("late %d" % n, 1) for n in range(1000 if FAR else 2)]
     c.admin("provider", "skip-missing", chain.id)
     ads = [chain.ad(b"%d" % n, upload) for n, upload in enumerate(uploads)]

@@ -4,7 +4,7 @@ up after 3 s, and tries again for ever. So the worker leaves and rejoins the ros
 chains from the sound worker, whose walks start again. Chains that take longer than that to walk are never acknowledged.
 CONTROL=1: each fsync takes 0.1 s. DELAY gives the seconds, and SLOW=2 slows both workers."""
 
-from ipni import *
+from rig import *
 
 ADS = 600
 
@@ -14,13 +14,13 @@ def test():
     for k, chain in enumerate(chains):
         for i in range(ADS):
             chain.ad(b"c%d" % i, hashes("%d-%d" % (k, i), 2))
-    c = Cluster()
+    c = Cluster().up()
     delay = 0.1 if CONTROL else float(os.environ.get("DELAY", "4"))
     inject = "inject=fsync,fdatasync:delay_enter=%d" % (delay * 1e6)
     for name in c.named("ingest")[: int(os.environ.get("SLOW", "1"))]:
-        c.kill(name)
-        c.procs[name]["argv"][:0] = ["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", inject]
-        c.start(name)
+        c[name].kill()
+        c[name].argv[:0] = ["strace", "-D", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", inject]
+        c[name].start()
     time.sleep(4)
     for chain in chains:
         server = c.serve(chain)
@@ -34,7 +34,7 @@ def test():
     until(lambda: not stuck(), 75, 1)
     for server in c.servers:
         print(c.state(server.chain.head), "after", server.requests, "requests;", 2 * ADS, "are needed", c.chain_status(server.chain).get("Reason", ""))
-    changes = open(c.procs[c.named("ingest")[-1]]["log"]).read().count("sharing publishers")
+    changes = open(c[c.named("ingest")[-1]].log).read().count("sharing publishers")
     left = len(stuck())
     return left, "%d of 6 chains are not acknowledged after %d s; the roster changed %d times" % (left, time.time() - began, changes)
 

@@ -5,7 +5,7 @@ MODE=fork (default): the stranger replays an earlier chain of the key, which wip
 MODE=skip: under skip-missing, it relays a new head first and answers 404 for its entries while home is busy, and they are skipped.
 CONTROL=1: the stranger announces its own address."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "fork")
 
@@ -25,7 +25,7 @@ def stranger(c, chain, home):
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     true = Chain()
     other = Chain(true.key)
     s = c.serve(true)

@@ -3,11 +3,11 @@
 from then on. After a restore with --reindex all its content is back, but `catalog open` refuses, so the whole index stays closed.
 CONTROL=1: the old server is stopped."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, old = Cluster(), Chain()
+    c, old = Cluster().up(), Chain()
     old.ad(b"a", hashes("a", 50))
     home = c.serve(old)
     c.publish(home)
@@ -19,7 +19,7 @@ def test():
         home.stop()
     c.publish(s)
     c.restore_reindex()
-    need(lambda: c.chain_status(new), 30, "the cluster")
+    wait("the cluster", lambda: c.chain_status(new), 30, 0.05)
     c.announce(s)
     opened = until(lambda: c.admin("catalog", "open", check=False).returncode == 0, int(os.environ.get("WAIT", 35)), 1)
     print(c.chain_status(new))

@@ -29,9 +29,9 @@ def stale_home(c):
 
 
 def restart_workers(c):
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "500ms")
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "500ms")
 
 
 run_cases([stale_home])

@@ -3,11 +3,11 @@
 there get 503 for 5 s, and are then acknowledged. Every later advertisement, a removal too, is declined as a fork, though it extends the chain.
 MODE=crash: the workers are killed and restarted in the middle of those entries, and nothing gets 503. CONTROL=1: no fault."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, old, hs = Cluster(), Chain(), hashes("a", 50)
+    c, old, hs = Cluster().up(), Chain(), hashes("a", 50)
     old.ad(b"a", hs)
     c.publish(c.serve(old))
     new = Chain(old.key)
@@ -20,14 +20,14 @@ def test():
         s.hook = lambda name, h: name == chunk and (asked.set() or (time.sleep(4) if crash else h.answer(503)))
     c.announce(s)
     if not CONTROL:
-        need(asked.is_set, 20, "a request for the entries")
+        wait("a request for the entries", asked.is_set, 20, 0.05)
         time.sleep(2 if crash else 5)
         for n in c.named("ingest") if crash else ():
-            c.kill(n)
+            c[n].kill()
         s.hook = None
         for n in c.named("ingest") if crash else ():
-            c.start(n)
-    c.wait(first)
+            c[n].start()
+    c.await_state(first)
     time.sleep(1)
     removal = new.ad(b"a", remove=True)
     for _ in range(int(os.environ.get("TRIES", 4))):

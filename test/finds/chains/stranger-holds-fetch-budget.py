@@ -3,7 +3,7 @@
 server, which replay old signed heads and answer for a block with a large body that drips. Another provider, for which it announced nothing,
 then publishes five usual chunks, and is not acknowledged. CONTROL=1: the dripping bodies stay under 64 KiB, so they take no place."""
 
-from ipni import *
+from rig import *
 
 N, HEADS = int(os.environ.get("N", "210")), 3
 heads = {}
@@ -39,9 +39,9 @@ class Quiet(http.server.ThreadingHTTPServer):
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     for n in c.named("ingest")[1:]:
-        c.kill(n)
+        c[n].kill()
     threading.Thread(target=Quiet(("127.0.0.1", PORT + 29), Stranger).serve_forever, daemon=True).start()
     chains, victim = [Chain() for _ in range(N)], Chain()
     for i, p in enumerate(chains):
@@ -50,7 +50,7 @@ def test():
         p.ad(b"last", hashes("%d" % i, 1))
         c.announce(c.serve(p))
     for p in chains:
-        c.wait(p.head)
+        c.await_state(p.head)
     victim.ad(b"first", hashes("first", 1))
     s, hs = c.serve(victim), hashes("victim", 5 * 16384)
     c.publish(s)
@@ -58,7 +58,7 @@ def test():
         at = b"\x04\x7f\0\0\x01\x06" + (PORT + 29).to_bytes(2, "big") + b"\xe0\x03" + varint(481)
         addrs = [b64(at + lp(b"%d-%d" % (i, j)) + b"\xa5\x03" + lp(p.key.raw_id)) for j in range(HEADS)]
         body = json.dumps({"Cid": {"/": str(p.head)}, "Addrs": addrs}).encode()
-        need(lambda: c.ingest("/announce", body, "PUT", {"Content-Type": "application/json"})[0] == 204, 30, "announce")
+        wait("announce", lambda: c.ask_worker("/announce", body, "PUT", {"Content-Type": "application/json"})[0] == 204, 30, 0.05)
     time.sleep(5)
     ad, began = victim.ad(b"big", hs), time.time()
     c.announce(s)

@@ -2,11 +2,11 @@
 """An advertisement signed by a key without the right is rejected, and its chain goes on. A stuck mirror makes it read `waiting` for good.
 CONTROL=1: the mirror is not stuck."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     mirror = Chain()
@@ -19,11 +19,11 @@ def test():
     if not CONTROL:
         m.missing.add(str(ch.entries_of[first]))
     c.announce(m)
-    c.wait(bad, "rejected" if CONTROL else "waiting")
+    c.await_state(bad, "rejected" if CONTROL else "waiting")
     m.stop()
     c.publish(s)
     until(lambda: c.state(bad) == "rejected", 20)
-    status = c.status(bad)
+    status = c.ad_status(bad)
     return status["State"] != "rejected", "the chain is past it, with %d rejected, and it reads %s: %.100s" % (
         c.chain_status(ch)["Rejected"],
         status["State"],

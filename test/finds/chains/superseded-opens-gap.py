@@ -4,13 +4,13 @@ The addition to B is superseded, the removal of A is acknowledged, and the addit
 MODE=outage (default): all entries answer 503 for 25 s. MODE=dropped: the removed B's entries are 404, and C's take 15 s to make.
 CONTROL=1: the same faults, but the removal of B is not yet published (outage), or B's entries are served (dropped)."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "outage")
 
 
 def test():
-    c = Cluster()
+    c = Cluster().up()
     ch = Chain()
     s = c.serve(ch)
     hs = hashes("h", 50)

@@ -5,11 +5,11 @@ Publishers A, B and C speak for one provider in turn. B adds a context, and C re
 After `provider reset --forget`, B waits for A. That makes B "stuck", so C is read as soon as A is done, and B after C.
 CONTROL=1: A has never advertised, so there are two publishers."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, provider, (a, b, z) = Cluster(), Key(), (Chain(), Chain(), Chain())
+    c, provider, (a, b, z) = Cluster().up(), Key(), (Chain(), Chain(), Chain())
     servers, gone, kept = [c.serve(p) for p in (a, b, z)], hashes("gone", 50), hashes("kept", 50)
     for p in (a, b, z):
         c.admin("provider", "allow-publisher", provider.id, p.id)
@@ -26,9 +26,9 @@ def test():
     servers[0].hook = servers[1].hook = lambda name, handler: time.sleep(0.3)
     c.admin("provider", "reset", provider.id, "--forget")
     for p in (b, z):
-        c.wait(p.head, seconds=100)
+        c.await_state(p.head, seconds=100)
     time.sleep(2)
-    found, addrs = c.found(gone, provider.id), c.get("/providers/" + provider.id)["AddrInfo"]["Addrs"]
+    found, addrs = c.found(gone, provider.id), c.worker_json("/providers/" + provider.id)["AddrInfo"]["Addrs"]
     return found, "%d of 50 removed hashes are found, the removal is %s, and the provider is at %s" % (found, c.state(z.head), addrs)
 
 

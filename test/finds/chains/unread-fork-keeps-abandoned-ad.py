@@ -6,17 +6,17 @@ Promise (I20, B2; ingestion.md): an advertisement "leaves its list, and stays re
 Cause: a missing advertisement has no link, so the list is kept as if it led to the cursor (ledger/op.go, policy.go).
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, provider = Cluster(), Chain(), Key()
+    c, chain, provider = Cluster().up(), Chain(), Key()
     server, kept = c.serve(chain), hashes("kept", 5)
 
     def publish(state: str, *args: object, **fields: object) -> Cid:
         ad = chain.ad(*args, **fields)
         c.announce(server)
-        c.wait(ad, state)
+        c.await_state(ad, state)
         return ad
 
     c.admin("provider", "allow-publisher", provider.id, chain.id)
@@ -31,11 +31,11 @@ def test() -> tuple[bool, str]:
     head = chain.ad(b"new", hashes("new", 5), provider=provider.id)
     c.publish_pruned(server, "rejected")
     c.admin("provider", "allow-publisher", provider.id, chain.id)
-    need(lambda: c.state(head) == "acknowledged" or c.state(abandoned) == "waiting", 30, "the list to be read")
+    wait("the list to be read", lambda: c.state(head) == "acknowledged" or c.state(abandoned) == "waiting", 30, 0.05)
     if not CONTROL and c.state(abandoned) == "waiting":  # Only the operator can know of the fork.
         time.sleep(5)
         c.admin("provider", "skip", chain.id, "--ad", str(abandoned), check=False)
-    c.wait(head)
+    c.await_state(head)
     found = c.found(kept, provider.id)
     return found < 5, "the abandoned removal is %s, and %d of 5 acknowledged hashes are listed" % (c.state(abandoned), found)
 

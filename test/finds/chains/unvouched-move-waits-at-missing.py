@@ -3,13 +3,13 @@
 for the stranger of ingest/stranger-404-skips-removal. Its status must name both cures, and they must work: the operator's skip or, with MODE=later,
 an advertisement that lists the address, after which the status names only the skip. MODE=listed: it lists the address at once. CONTROL=1: it does not move."""
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE")
 
 
 def test():
-    c, p = Cluster(), Chain()
+    c, p = Cluster().up(), Chain()
     c.admin("provider", "skip-missing", "--all")
     p.ad(b"a", hashes("a", 5))
     s = c.serve(p)

@@ -5,29 +5,24 @@ The oldest context has HTTP without a length, as the IPNI specification writes i
 HTTP alone. 202b94c gave all one class, and the upgrade classes again only providers with over four.
 Needs OLD_BIN_202B94C. CONTROL=1 starts with the new program."""
 
-import ipni
-from ipni import *
+from rig import *
 
 
 def old_cluster(folder):
-    new, ipni.HUSHDEX = ipni.HUSHDEX, os.path.join(folder, "hushdex")
     c = Cluster()
+    c.program = c.reader = os.path.join(folder, "hushdex")
+    c.up()
 
     def upgrade():
-        ipni.HUSHDEX = new
-        for name in c.procs:
-            c.signal(name, signal.SIGTERM)
-        need(lambda: not any(map(c.alive, c.procs)), 30, "all to stop")
-        for name, p in c.procs.items():
-            p["argv"][0] = new
-            c.start(name)
-        need(lambda: c.admin("status", check=False).returncode == 0, 90, "a healthy cluster")
+        c.reader = HUSHDEX
+        c.upgrade(signal.SIGTERM)
+        c.start().await_healthy(90)
 
     return c, upgrade
 
 
 def default_answer(c, h):
-    r = c.run("find", "--json", "--index", c.info["find"][0], str(Cid(b"\x01\x55" + h)))
+    r = c.run("find", "--json", "--index", c.find_urls[0], str(Cid(b"\x01\x55" + h)))
     return json.loads(r.stdout)["records"]
 
 
@@ -44,9 +39,9 @@ def test():
     c.publish(s)
     time.sleep(10)
     kinds = lambda records: sorted({str(r.get("protocols")) for r in records})
-    default, every = kinds(default_answer(c, hs[0])), kinds(c.find(hs)[0])
+    default, every = kinds(default_answer(c, hs[0])), kinds(c.records(hs)[0])
     if len(every) != 2:
-        raise SetupFailed(str(c.find(hs)[0][:2]))
+        raise SetupFailed(str(c.records(hs)[0][:2]))
     return default != every, "the default answer has %s, and --all has %s" % (default, every)
 
 

@@ -7,19 +7,19 @@ Cause: checkStartsChain (ingest/fetch/advertisement.go) makes the block unreadab
 Needs OLD_BIN_949F21B. CONTROL=1 leaves out the field.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, hs = Cluster(release=os.environ["OLD_BIN_949F21B"]), Chain(), hashes("a", 5)
+    c, chain, hs = Cluster().up(release=os.environ["OLD_BIN_949F21B"]), Chain(), hashes("a", 5)
     fields = advertisement(chain.key, chain.id, None, NO_ENTRIES, b"", ["/dns4/a.example/tcp/1"], b"", False)
     chain.head = chain.put(fields | ({} if CONTROL else {"Note": "first try"}))
     chain.ad(b"a", hs)
     c.publish(c.serve(chain))
     c.upgrade(signal.SIGTERM)
-    for name in c.procs:
-        c.start(name)
-    need(lambda: c.admin("status", check=False).returncode == 0, 90, "a healthy cluster")
+    for process in c.procs:
+        process.start()
+    wait("a healthy cluster", lambda: c.admin("status", check=False).returncode == 0, 90, 0.05)
     done, why = succeeds(c.forget(chain.id), 60), c.rebuild(chain.id)
     return not done, "the command succeeded" if done else "the command does not succeed: %s" % why
 

@@ -7,15 +7,15 @@ Cause: Client.begin (client/client.go) applies CheckMultihash's guess about bare
 Ingestion takes it. 949f21bb holds.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, size = Cluster(), Chain(), 28 if CONTROL else 27
+    c, chain, size = Cluster().up(), Chain(), 28 if CONTROL else 27
     content = varint(0x300001) + varint(size) + bytes(range(size))
     chain.ad(b"site", [content])
     c.publish(c.serve(chain))
-    return not until(lambda: c.try_find([content]).get(content), 3, 1), "`hushdex find` says: " + c.find_said
+    return not until(lambda: c.try_records([content]).get(content), 3, 1), "`hushdex find` says: " + c.last_find
 
 
 main(test)

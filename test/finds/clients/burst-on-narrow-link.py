@@ -12,8 +12,7 @@ import threading
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
-import ipni
-from common import *
+from clients import *
 
 KBIT, QUEUE = 100_000 if CONTROL else int(os.environ.get("KBIT", "400")), int(os.environ.get("QUEUE", "1000"))
 BLOCKS = {cid_of("block %d" % i): b"block %d" % i for i in range(20)}
@@ -73,13 +72,13 @@ def serve_site(bundle, loaded):
 def fill(c):
     """Gives nearly every candidate of a bucket a context and a provider of its own, as in a real index."""
     for p in range(40):
-        chain = ipni.Chain()
-        server = ipni.Server(chain, PORT + 100 + p)
+        chain = Chain()
+        server = Server(chain, PORT + 100 + p)
         for i in range(10):
             addrs = ["/dns4/p%d.example/tcp/443/https" % p, "/dns4/p%d.example/tcp/4001" % p]
-            chain.ad(b"%059d" % i, ipni.hashes("%d/%d" % (p, i), 40), metadata=b"\xa0\x12\x64" + b"x" * 100, addrs=addrs)
-        body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [ipni.b64(server.multiaddr())]}).encode()
-        ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
+            chain.ad(b"%059d" % i, hashes("%d/%d" % (p, i), 40), metadata=b"\xa0\x12\x64" + b"x" * 100, addrs=addrs)
+        body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [b64(server.multiaddr())]}).encode()
+        request(c.ingest_urls[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
         yield chain.head
 
 
@@ -97,23 +96,26 @@ def set_rate(kbit):
         sh("tc qdisc replace dev lo parent 1:%d handle %d: tbf rate %dkbit burst 3k latency %dms" % (n, n, kbit, QUEUE))
 
 
-def test(w):
-    js, loaded = w.js_client(), queue.Queue()
+def test():
+    w = Workspace()
+    js, loaded = js_client(w), queue.Queue()
     open(js + "/ask.mjs", "w").write(NODE)
     open(js + "/app.js", "w").write(PAGE)
     serve_site(sh("node_modules/.bin/esbuild app.js --bundle --format=esm", cwd=js).encode(), loaded)
-    c = w.up("cluster", PORT, "--nodes", "3", "--fronts", "1")
+    c = ready_index(w, "cluster", PORT, "--nodes", "3", "--fronts", "1")
     for head in list(fill(c)):
-        wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
+        wait("the acknowledgement", lambda: b'"acknowledged"' in request(c.ingest_urls[0] + "/sync/status/ad/%s" % head)[1])
     site = ["--context", "site", "--protocol", "http", "--addr", "/ip4/127.0.0.1/tcp/%d/http" % (PORT + 81)]
-    w.run("publish", "--ingest", c.ingest[0], "--dir", w.path("site"), *site, *BLOCKS)
+    w.run("publish", "--ingest", c.ingest_urls[0], "--dir", w.path("site"), *site, *BLOCKS)
     pin = re.search(r"hdx1\.\S+", c.admin("key", "size", "16000").stdout)[0]
-    sh("openssl req -x509 -newkey rsa:4096 -nodes -keyout key.pem -out cert.pem -subj /CN=relay -addext subjectAltName=IP:127.0.0.1", cwd=w.dir)
+    sh("openssl req -x509 -newkey rsa:4096 -nodes -keyout key.pem -out cert.pem -subj /CN=relay -addext subjectAltName=IP:127.0.0.1", cwd=w.root)
     os.environ.update(SSL_CERT_FILE=w.path("cert.pem"), NODE_EXTRA_CA_CERTS=w.path("cert.pem"))
     relay = "127.0.0.1:%d" % (PORT + 80)
-    w.start([HUSHDEX, "relay", "--index", c.front[0], "--listen", relay, "--tls-cert", w.path("cert.pem"), "--tls-key", w.path("key.pem")], "relay.log")
+    w.background(
+        [HUSHDEX, "relay", "--index", c.front_urls[0], "--listen", relay, "--tls-cert", w.path("cert.pem"), "--tls-key", w.path("key.pem")], "relay.log"
+    )
     wait("the relay", lambda: "Listening" in open(w.path("relay.log")).read())
-    narrow(",".join(url.rsplit(":", 1)[1] for url in c.find + [relay]))
+    narrow(",".join(url.rsplit(":", 1)[1] for url in c.find_urls + [relay]))
 
     def flags(options):
         return [word for name, value in options.items() for word in ("--" + name, value if isinstance(value, str) else ",".join(value))]
@@ -122,10 +124,10 @@ def test(w):
         return lambda: w.run("find", "--json", *flags(options), *BLOCKS, check=False).stdout.count('"provider"')
 
     def gateway(options):
-        url = w.serve("gateway", PORT + 200 + len(w.children), "--records-mib", "0", *flags(options))
+        url = start_proxy(w, "gateway", PORT + 200 + len(w.children), "--records-mib", "0", *flags(options))
         for cid in 3 * list(BLOCKS):
-            get(url + "/cid/" + cid)
-        return lambda: sum(ThreadPoolExecutor(20).map(lambda cid: get(url + "/cid/" + cid, 100)[0] == 200, BLOCKS))
+            request(url + "/cid/" + cid)
+        return lambda: sum(ThreadPoolExecutor(20).map(lambda cid: request(url + "/cid/" + cid, timeout=100)[0] == 200, BLOCKS))
 
     def node(options):
         return lambda: int(sh("node ask.mjs '%s' %s" % (json.dumps(options), " ".join(BLOCKS)), cwd=js))
@@ -134,8 +136,8 @@ def test(w):
         def load():
             given = urllib.parse.quote(json.dumps({"options": options, "asPhone": as_phone, "blocks": {cid: text.decode() for cid, text in BLOCKS.items()}}))
             argv = "chromium --headless --no-sandbox --disable-gpu --no-first-run --disable-background-networking --ignore-certificate-errors".split()
-            argv += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--remote-debugging-port=0", "--user-data-dir=" + tempfile.mkdtemp(dir=w.dir)]
-            browser = w.start([*argv, "http://127.0.0.1:%d/#%s" % (PORT + 81, given)], "chromium.log")
+            argv += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--remote-debugging-port=0", "--user-data-dir=" + tempfile.mkdtemp(dir=w.root)]
+            browser = w.background([*argv, "http://127.0.0.1:%d/#%s" % (PORT + 81, given)], "chromium.log")
             count = loaded.get(timeout=150)
             browser.terminate()
             return count
@@ -145,7 +147,7 @@ def test(w):
     def phone(options):
         return helia(options, as_phone=True)
 
-    ways = {"direct": {"index": c.find}, "relayed": {"relay": "https://" + relay, "pin": pin}, "unpinned": {"relay": "https://" + relay}}
+    ways = {"direct": {"index": c.find_urls}, "relayed": {"relay": "https://" + relay, "pin": pin}, "unpinned": {"relay": "https://" + relay}}
     sent = lambda: int(re.search(r"tbf 2:.*\n Sent (\d+)", sh("tc -s qdisc show dev lo"))[1])
 
     def relayed():

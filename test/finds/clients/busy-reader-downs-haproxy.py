@@ -4,8 +4,8 @@
 # /ready needs a handshake too, and has 500 ms, so HAProxy takes both healthy fronts for down and refuses everyone.
 # The busy reader has 1,500 connections (CONNECTIONS; 600 do too) with one request of 16 lookups each at a time, and waits a second after a refusal. The fronts and nodes share
 # one core. The other reader is `hushdex find`. CONTROL=1 leaves out TLS between HAProxy and the fronts, and nothing else.
-# Imports lib/common.py. Needs haproxy, openssl and three cores.
-from common import *
+# Needs haproxy, openssl and three cores.
+from clients import *
 import asyncio
 import collections
 import multiprocessing
@@ -45,37 +45,38 @@ def busy_reader():
     print("the busy reader got", dict(seen), flush=True)
 
 
-def test(w):
+def test():
+    w = Workspace()
     first, *others = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, {first})
-    c = w.up("cluster", PORT, "--nodes", "3", "--fronts", "2")
+    c = ready_index(w, "cluster", PORT, "--nodes", "3", "--fronts", "2")
     cids = [cid_of(str(i)) for i in range(65000)]
-    c.publish("alice", "site", cids)
+    publish_as(c, "alice", "site", cids)
     subprocess.run(
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=find.example -addext subjectAltName=DNS:find.example,IP:127.0.0.1"
         " -keyout find.key -out find.crt && cat find.crt find.key > find.pem",
         shell=True,
-        cwd=w.dir,
+        cwd=w.root,
         check=True,
         capture_output=True,
     )
     os.environ["SSL_CERT_FILE"] = w.path("find.crt")
     text = open(os.path.join(os.environ["SRC"], "deploy", "haproxy.cfg")).read()
-    for i, front in enumerate(c.role("front")):
-        os.kill(front["pid"], signal.SIGTERM)
-        wait("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+    for i, front in enumerate(c.fronts):
+        os.kill(front.pid, signal.SIGTERM)
+        wait("the front to stop", lambda: request(c.front_urls[i] + "/health")[0] == 0)
         tls = [] if CONTROL else ["--tls-cert", w.path("find.crt"), "--tls-key", w.path("find.key")]
-        w.start([a if CONTROL else a.replace("http://", "https://") for a in front["argv"]] + tls + ["--trusted-proxy", "127.0.0.1"], "front.log")
-        text = text.replace("10.0.2.%d:443" % (i + 1), flag(front, "--listen"))
+        w.background([a if CONTROL else a.replace("http://", "https://") for a in front.argv] + tls + ["--trusted-proxy", "127.0.0.1"], "front.log")
+        text = text.replace("10.0.2.%d:443" % (i + 1), front.flag("--listen"))
     text = (
         text.replace("bind :443", "bind 127.0.0.1:%d" % (PORT + 81))
-        .replace("/etc/hushdex", w.dir)
+        .replace("/etc/hushdex", w.root)
         .replace("/etc/ssl/certs/ca-certificates.crt", w.path("find.crt"))
     )
     open(w.path("haproxy.cfg"), "w").write(re.sub(r"(?m)^ *default-server ssl .*$", "", text) if CONTROL else text)
     os.sched_setaffinity(0, set(others))
     time.sleep(5)
-    w.start(["haproxy", "-f", w.path("haproxy.cfg")], "haproxy.log")
+    w.background(["haproxy", "-f", w.path("haproxy.cfg")], "haproxy.log")
     find = lambda: w.run("find", "--index", "https://127.0.0.1:%d" % (PORT + 81), random.choice(cids), check=False)
     wait("the balancer", lambda: find().returncode == 0)
     busy, seen = multiprocessing.Process(target=busy_reader, daemon=True), collections.Counter()

@@ -3,8 +3,8 @@
 # groups time out, at a load that was carried easily. nginx repeats each 503 and drops its connection each time, so every refused lookup
 # costs up to 16 new TLS connections. 1,000 apps (RATE) each make a lookup a second on a kept connection, with up to four tries in 5 s as the
 # TypeScript client does. One of three groups is killed. CONTROL=1 leaves out TLS between the balancer and the fronts, and nothing else.
-# BALANCER=haproxy takes deploy/haproxy.cfg, which holds at this rate. Imports lib/common.py. Needs nginx, openssl and three cores.
-from common import *
+# BALANCER=haproxy takes deploy/haproxy.cfg, which holds at this rate. Needs nginx, openssl and three cores.
+from clients import *
 import asyncio
 import collections
 import random
@@ -63,29 +63,30 @@ async def apps(is_healthy, kill):
     return seen
 
 
-def test(w):
+def test():
+    w = Workspace()
     first, *others = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, {first})
-    c = w.up("cluster", PORT, "--nodes", "9", "--fronts", "2")
-    c.publish("alice", "site", [cid_of(str(i)) for i in range(65000)])
+    c = ready_index(w, "cluster", PORT, "--nodes", "9", "--fronts", "2")
+    publish_as(c, "alice", "site", [cid_of(str(i)) for i in range(65000)])
     subprocess.run(
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=find.example -addext subjectAltName=DNS:find.example,IP:127.0.0.1"
         " -keyout find.key -out find.crt && cat find.crt find.key > find.pem",
         shell=True,
-        cwd=w.dir,
+        cwd=w.root,
         check=True,
         capture_output=True,
     )
     os.environ["SSL_CERT_FILE"] = w.path("find.crt")
     text = open(os.path.join(os.environ["SRC"], "deploy", "nginx.conf" if NGINX else "haproxy.cfg")).read()
-    for i, front in enumerate(c.role("front")):
-        os.kill(front["pid"], signal.SIGTERM)
-        wait("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+    for i, front in enumerate(c.fronts):
+        os.kill(front.pid, signal.SIGTERM)
+        wait("the front to stop", lambda: request(c.front_urls[i] + "/health")[0] == 0)
         tls = [] if CONTROL else ["--tls-cert", w.path("find.crt"), "--tls-key", w.path("find.key")]
-        w.start([a if CONTROL else a.replace("http://", "https://") for a in front["argv"]] + tls + ["--trusted-proxy", "127.0.0.1"], "front.log")
-        text = text.replace("10.0.2.%d:443" % (i + 1), flag(front, "--listen"))
+        w.background([a if CONTROL else a.replace("http://", "https://") for a in front.argv] + tls + ["--trusted-proxy", "127.0.0.1"], "front.log")
+        text = text.replace("10.0.2.%d:443" % (i + 1), front.flag("--listen"))
     text = re.sub(r"(bind :|listen )443", lambda m: m[1].rstrip(":") + "127.0.0.1:%d" % (PORT + 81), text)
-    text = text.replace("/etc/hushdex", w.dir).replace("/etc/ssl/certs/ca-certificates.crt", w.path("find.crt"))
+    text = text.replace("/etc/hushdex", w.root).replace("/etc/ssl/certs/ca-certificates.crt", w.path("find.crt"))
     if CONTROL:
         text = re.sub(r"(?m)^ *default-server ssl .*$", "", text).replace("https://hushdex", "http://hushdex")
     if NGINX:
@@ -98,9 +99,9 @@ def test(w):
     open(w.path("balancer.conf"), "w").write(text)
     os.sched_setaffinity(0, set(others))
     time.sleep(5)
-    w.start(["nginx", "-e", "stderr", "-c", w.path("balancer.conf")] if NGINX else ["haproxy", "-f", w.path("balancer.conf")], "balancer.log")
+    w.background(["nginx", "-e", "stderr", "-c", w.path("balancer.conf")] if NGINX else ["haproxy", "-f", w.path("balancer.conf")], "balancer.log")
     wait("the balancer", lambda: w.run("find", "--index", "https://127.0.0.1:%d" % (PORT + 81), cid_of("1"), check=False).returncode == 0)
-    layout = json.loads(get(c.find[0] + "/hushdex/v1/layout")[1])
+    layout = json.loads(request(c.find_urls[0] + "/hushdex/v1/layout")[1])
     group_of = lambda slot: next(s["group"] for s in layout["shards"] if s["last"] >= slot)
 
     def opened():
@@ -109,9 +110,9 @@ def test(w):
 
     def kill():
         kill.opened = opened()
-        for node in c.role("node"):
-            if "http://" + flag(node, "--listen") in layout["groups"][0]:
-                os.kill(node["pid"], signal.SIGKILL)
+        for node in c.nodes:
+            if "http://" + node.flag("--listen") in layout["groups"][0]:
+                os.kill(node.pid, signal.SIGKILL)
 
     seen = asyncio.run(apps(lambda slot: 0 not in (group_of(slot), group_of(slot + 15)), kill))
     print("lookups of the healthy groups:", {phase: dict(counts) for phase, counts in seen.items()})

@@ -11,31 +11,31 @@ Cause: relayClusters.compare (client/relay_clusters.go) counted a dead relay's l
 
 import re
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, content = Cluster(), Chain(), hashes("site", 5)
+    c, chain, content = Cluster().up(), Chain(), hashes("site", 5)
     chain.ad(b"site", content)
     c.publish(c.serve(chain))
 
     def serve(port: int, *argv: str) -> str:
-        c.commands.append(spawn([HUSHDEX, *argv, "--listen", "127.0.0.1:%d" % port], "%s/%d.log" % (c.tmp, port)))
+        c.children.append(spawn([HUSHDEX, *argv, "--listen", "127.0.0.1:%d" % port], "%s/%d.log" % (c.root, port)))
         url = "http://127.0.0.1:%d" % port
         wait(argv[0], lambda: fetch(url + "/ready")[0] == 200)
         return url
 
-    sound, doomed, third = (serve(PORT + n, "relay", "--index", c.info["find"][0]) for n in (80, 81, 83))
+    sound, doomed, third = (serve(PORT + n, "relay", "--index", c.find_urls[0]) for n in (80, 81, 83))
     more = ["--pin", re.search(r"hdx1\.\d+\.[\w-]+", c.admin("status").stdout)[0]] if os.environ.get("MODE") == "pin" else ["--relay", third]
     gateway = serve(PORT + 82, "gateway", "--relay", sound, "--relay", doomed, *more)
     lookup = "%s/routing/v1/providers/%s" % (gateway, Cid(b"\x01\x55" + content[0]))
     if not CONTROL:
-        c.commands[1].kill()
+        c.children[1].kill()
     time.sleep(5)
-    need(lambda: chain.id in fetch(lookup)[1], 0, "an answer before the restore")
+    wait("an answer before the restore", lambda: chain.id in fetch(lookup)[1], 0)
     c.restore_reindex("--same-index")
-    c.open()
-    need(lambda: c.run("find", "--relay", sound, lookup.rsplit("/", 1)[1], check=False).returncode == 0, 60, "an answer through the sound relay")
+    c.open(60, 0.05, check=True)
+    wait("an answer through the sound relay", lambda: c.run("find", "--relay", sound, lookup.rsplit("/", 1)[1], check=False).returncode == 0, 60, 0.05)
     began = time.time()
     answered = until(lambda: chain.id in fetch(lookup)[1], 60, 0.5)
     return not answered, "after %.0f s the gateway says %s" % (time.time() - began, str(fetch(lookup))[:200])

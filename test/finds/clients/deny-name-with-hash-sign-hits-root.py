@@ -4,11 +4,12 @@
 It does the same with a name that starts with [ in a row that has a label before its path, unless that row is the first.
 And an exception for such a file leaves the whole root served. CONTROL=1 puts a letter before each name."""
 
-from common import *
+from clients import *
 
 
-def test(w):
-    c = w.up("cluster", PORT, "--nodes", "3")
+def test():
+    w = Workspace()
+    c = ready_index(w, "cluster", PORT, "--nodes", "3")
     x = "x" if CONTROL else ""
     lists = {
         "#1 hit.mp3": "version: 1\n---\n/ipfs/OTHER\n/ipfs/ROOT/%s#1%%20hit.mp3\n" % x,
@@ -16,11 +17,11 @@ def test(w):
         "labelled [1].txt": "/ipfs/OTHER\ncase-7,/ipfs/ROOT/%s[1].txt\n" % x,
         "exception": "version: 1\n---\n/ipfs/OTHER\n/ipfs/ROOT/*\n!/ipfs/ROOT/%s#notes.txt\n" % x,
     }
-    c.publish("alice", "site", [cid_of(what) for what in lists])
+    publish_as(c, "alice", "site", [cid_of(what) for what in lists])
     wrong = []
     for what, text in lists.items():
         r = c.admin("content", "deny", "--file", "-", stdin=text.replace("ROOT", cid_of(what)).replace("OTHER", cid_of("other")), check=False)
-        denied = json.loads(w.run("find", "--index", c.find[0], "--json", cid_of(what), check=False).stdout).get("reason") == "denied"
+        denied = json.loads(w.run("find", "--index", c.find_urls[0], "--json", cid_of(what), check=False).stdout).get("reason") == "denied"
         print("%s: exit %d, the root is %s" % (what, r.returncode, "denied" if denied else "served"))
         if r.returncode == 0 and denied != (what == "exception"):
             wrong.append(what)

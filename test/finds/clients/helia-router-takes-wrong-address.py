@@ -2,12 +2,11 @@
 # Shows that the Helia router cannot fetch from a provider that serves Filecoin pieces at one HTTP address, and blocks (a trustless
 # gateway, as its own extended provider) at another. The router merges the addresses of all protocols, and Helia tries only the first.
 # Through `hushdex gateway`, with a protocol filter, the same provider works. No fault is needed.
-# CONTROL=1 gives the first record a libp2p address and Bitswap. Imports lib/common.py and lib/ipni.py.
+# CONTROL=1 gives the first record a libp2p address and Bitswap.
 # Needs node 20 and, unless SRC/js/node_modules exists, npm.
 
-from common import *
+from clients import *
 import http.server
-import ipni
 import threading
 
 SCRIPT = """
@@ -47,28 +46,29 @@ class Blocks(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def test(w):
-    js = w.js_client()
+def test():
+    w = Workspace()
+    js = js_client(w)
     open(js + "/ask.mjs", "w").write(SCRIPT)
     subprocess.run(["node_modules/.bin/esbuild", "ask.mjs", "--bundle", "--format=esm", "--outfile=bundle.mjs"], cwd=js, check=True, capture_output=True)
     for port in PORT + 81, PORT + 82:
         threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", port), Blocks).serve_forever, daemon=True).start()
-    c, chain = w.up("cluster", PORT, "--nodes", "3"), ipni.Chain()
+    c, chain = ready_index(w, "cluster", PORT, "--nodes", "3"), Chain()
     blocks, pieces = ("/ip4/127.0.0.1/tcp/%d/http" % port for port in (PORT + 81, PORT + 82))
     chain.ad(
         b"deal",
-        [sha256_mh(b) for b in BLOCKS.values()],
-        metadata=ipni.BITSWAP if CONTROL else b"\xb0\x12\x00",
+        [mh(b) for b in BLOCKS.values()],
+        metadata=BITSWAP if CONTROL else b"\xb0\x12\x00",
         addrs=[pieces.removesuffix("/http") if CONTROL else pieces],
-        extended=[(chain.key, [blocks], ipni.HTTP)],
+        extended=[(chain.key, [blocks], HTTP)],
     )
-    body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [ipni.b64(ipni.Server(chain, PORT + 83).multiaddr())]}).encode()
-    ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
-    wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % chain.head)[1])
-    print(w.run("find", "--index", c.find[0], cid_of("block 0")).stdout)
-    gateway = w.serve("gateway", PORT + 80, "--index", c.find[0], "--records-mib", "16")
+    body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [b64(Server(chain, PORT + 83).multiaddr())]}).encode()
+    request(c.ingest_urls[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
+    wait("the acknowledgement", lambda: b'"acknowledged"' in request(c.ingest_urls[0] + "/sync/status/ad/%s" % chain.head)[1])
+    print(w.run("find", "--index", c.find_urls[0], cid_of("block 0")).stdout)
+    gateway = start_proxy(w, "gateway", PORT + 80, "--index", c.find_urls[0], "--records-mib", "16")
     failed = json.loads(
-        subprocess.run(["node", "bundle.mjs", c.find[0], gateway, *BLOCKS], cwd=js, capture_output=True, text=True, timeout=120, check=True).stdout
+        subprocess.run(["node", "bundle.mjs", c.find_urls[0], gateway, *BLOCKS], cwd=js, capture_output=True, text=True, timeout=120, check=True).stdout
     )
     return any(failed.values()), "of 10 blocks, Helia failed to fetch %(router)d through the router and %(gateway)d through the gateway" % failed
 

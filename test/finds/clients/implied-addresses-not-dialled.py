@@ -9,7 +9,7 @@ import queue
 import threading
 import urllib.parse
 
-from common import *
+from clients import *
 
 KUBO = os.environ.get("KUBO", "ipfs")
 FULL = "/dns4/localhost/tcp/443/https"
@@ -68,14 +68,14 @@ def serve_site(w, bundle, results):
             pass
 
     certify = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=localhost -addext subjectAltName=DNS:localhost"
-    subprocess.run(certify.split(), cwd=w.dir, check=True, capture_output=True)
+    subprocess.run(certify.split(), cwd=w.root, check=True, capture_output=True)
     server = http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 81), Site)
     server.handle_error = lambda *_: None  # readers hang up
     threading.Thread(target=server.serve_forever, daemon=True).start()
     open(w.path("both.pem"), "w").write(open(w.path("cert.pem")).read() + open(w.path("key.pem")).read())
     proxy = "listen site\n mode http\n bind 127.0.0.1:443 ssl crt %s alpn h2\n server site 127.0.0.1:%d\n"  # Kubo insists on HTTP/2
     open(w.path("haproxy.cfg"), "w").write(proxy % (w.path("both.pem"), PORT + 81))
-    w.start(["haproxy", "-f", w.path("haproxy.cfg")], "haproxy.log")
+    w.background(["haproxy", "-f", w.path("haproxy.cfg")], "haproxy.log")
 
 
 def kubo_misses(w, gateway):
@@ -87,7 +87,7 @@ def kubo_misses(w, gateway):
     config["Ipns"]["DelegatedPublishers"] = []
     json.dump(config, open(w.path("kubo", "config"), "w"))
     for cid, spelling in BLOCKS.items():  # a new daemon each time, since one asks the providers that it knows for everything
-        daemon = w.start([*argv, "daemon"], cid + ".log")
+        daemon = w.background([*argv, "daemon"], cid + ".log")
         wait("Kubo", lambda: "Daemon is ready" in open(w.path(cid + ".log")).read())
         if subprocess.run([*argv, "--timeout=8s", "block", "get", cid], capture_output=True, text=True).stdout != spelling:
             yield spelling
@@ -95,18 +95,21 @@ def kubo_misses(w, gateway):
         daemon.wait()
 
 
-def test(w):
-    js, results = w.js_client(), queue.Queue()
+def test():
+    w = Workspace()
+    js, results = js_client(w), queue.Queue()
     open(js + "/app.js", "w").write(PAGE)
     serve_site(w, subprocess.check_output("node_modules/.bin/esbuild app.js --bundle --format=esm --log-level=error".split(), cwd=js, text=True), results)
-    c = w.up("cluster", PORT, "--nodes", "3")
+    c = ready_index(w, "cluster", PORT, "--nodes", "3")
     for cid, spelling in BLOCKS.items():
-        w.run("publish", "--ingest", c.ingest[0], "--dir", w.path(cid), "--context", "c", "--protocol", "http", "--addr", FULL if CONTROL else spelling, cid)
-    gateway = w.serve("gateway", PORT + 80, "--index", c.find[0])
+        w.run(
+            "publish", "--ingest", c.ingest_urls[0], "--dir", w.path(cid), "--context", "c", "--protocol", "http", "--addr", FULL if CONTROL else spelling, cid
+        )
+    gateway = start_proxy(w, "gateway", PORT + 80, "--index", c.find_urls[0])
     argv = "chromium --headless --no-sandbox --disable-gpu --no-first-run --disable-background-networking --ignore-certificate-errors".split()
     argv += ["--host-resolver-rules=MAP localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--remote-debugging-port=0"]
-    given = urllib.parse.quote(json.dumps({"gateway": gateway, "index": c.find[0], "blocks": BLOCKS}))
-    w.start([*argv, "--user-data-dir=" + w.path("chromium"), "http://127.0.0.1:%d/#%s" % (PORT + 81, given)], "chromium.log")
+    given = urllib.parse.quote(json.dumps({"gateway": gateway, "index": c.find_urls[0], "blocks": BLOCKS}))
+    w.background([*argv, "--user-data-dir=" + w.path("chromium"), "http://127.0.0.1:%d/#%s" % (PORT + 81, given)], "chromium.log")
     missed = {"Kubo": list(kubo_misses(w, gateway))} | results.get(timeout=100)
     return any(missed.values()), "not fetched: %s" % missed
 

@@ -2,8 +2,8 @@
 # Shows that Kubo, set up as in docs/gateway.md, cannot fetch a provider's Bitswap content once that provider also publishes other
 # content over HTTP. --addr is for all of a provider's contexts, so the gateway gives the HTTP address with the record that is for
 # Bitswap only. Kubo uses only HTTP for a peer that has such an address, gets 404, and never dials its libp2p address. No fault.
-# CONTROL=1 leaves out the HTTP context and its address. Imports lib/common.py. Needs root, unshare and Kubo 0.40.1 (KUBO).
-from common import *
+# CONTROL=1 leaves out the HTTP context and its address. Needs root, unshare and Kubo 0.40.1 (KUBO).
+from clients import *
 import http.server
 import threading
 
@@ -29,9 +29,10 @@ class Site(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def test(w):
-    c = w.up("cluster", PORT, "--nodes", "3")
-    gateway = w.serve("gateway", PORT + 80, "--index", c.find[0])
+def test():
+    w = Workspace()
+    c = ready_index(w, "cluster", PORT, "--nodes", "3")
+    gateway = start_proxy(w, "gateway", PORT + 80, "--index", c.find_urls[0])
     threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 81), Site).serve_forever, daemon=True).start()
     env = lambda name: ["env", "IPFS_TELEMETRY=off", "IPFS_PATH=" + w.path(name), KUBO]
 
@@ -51,11 +52,11 @@ def test(w):
         }
         config["Ipns"]["DelegatedPublishers"], config["Addresses"]["Swarm"] = [], ["/ip4/127.0.0.1/tcp/%d" % port]
         json.dump(config, open(w.path(name, "config"), "w"))
-        w.start(env(name) + ["daemon"], name + ".log")
+        w.background(env(name) + ["daemon"], name + ".log")
         wait(name, lambda: "Daemon is ready" in open(w.path(name + ".log")).read())
 
     def publish(*args):
-        w.run("publish", "--ingest", c.ingest[0], "--dir", w.path("chain"), "--key", w.path("provider", "config"), *args)
+        w.run("publish", "--ingest", c.ingest_urls[0], "--dir", w.path("chain"), "--key", w.path("provider", "config"), *args)
 
     kubo("provider", PORT + 82)
     libp2p, web = "/ip4/127.0.0.1/tcp/%d" % (PORT + 82), "/ip4/127.0.0.1/tcp/%d/http" % (PORT + 81)
@@ -63,7 +64,7 @@ def test(w):
     publish("--context", "repo", "--protocol", "bitswap", "--addr", libp2p, cid)
     if not CONTROL:
         publish("--context", "site", "--protocol", "http", "--addr", libp2p, "--addr", web, cid_of("site"))
-    print(get(gateway + "/routing/v1/providers/%s?filter-protocols=transport-bitswap" % cid)[1].decode().strip())
+    print(request(gateway + "/routing/v1/providers/%s?filter-protocols=transport-bitswap" % cid)[1].decode().strip())
     kubo("reader", PORT + 83)
     r = ipfs("reader", "--timeout=30s", "cat", cid)
     print("the HTTP server was asked for it %d times" % asked.count(cid))

@@ -7,7 +7,7 @@
 #   2. A new index of ten hashes, whose one bucket spans both groups. `hushdex find --relay` with default options and a list.
 # CONTROL=1 gives the gateway and the relay the nodes of one group only. As many lookups are forwarded, but all one way.
 # Every process gets GOMAXPROCS=4 (two Bulk and eight Large slots), so that the machine's size does not matter.
-from common import *
+from clients import *
 from concurrent.futures import ThreadPoolExecutor
 import collections
 import http.client
@@ -17,15 +17,15 @@ os.environ["GOMAXPROCS"] = "4"
 
 
 def entrances(cluster):
-    groups = json.loads(get(cluster.find[0] + "/hushdex/v1/layout")[1])["groups"]
+    groups = json.loads(request(cluster.find_urls[0] + "/hushdex/v1/layout")[1])["groups"]
     return ",".join(groups[0] if CONTROL else groups[0] + groups[1])
 
 
 def through_gateway(w):
-    c = w.up("many-contexts", PORT)
+    c = ready_index(w, "many-contexts", PORT)
     cids = [cid_of(str(i)) for i in range(16384)]
-    list(ThreadPoolExecutor(10).map(lambda p: [c.publish("p%d" % p, "day-%d" % d, cids) for d in range(18)], range(10)))
-    gateway = w.serve("gateway", PORT + 80, "--only-given-urls", "--index", entrances(c), "--records-mib", "16")
+    list(ThreadPoolExecutor(10).map(lambda p: [publish_as(c, "p%d" % p, "day-%d" % d, cids) for d in range(18)], range(10)))
+    gateway = start_proxy(w, "gateway", PORT + 80, "--only-given-urls", "--index", entrances(c), "--records-mib", "16")
     time.sleep(3)
     results, end = [], time.time() + 15
 
@@ -39,18 +39,18 @@ def through_gateway(w):
             results.append((response.status, time.time() - began))
 
     list(ThreadPoolExecutor(8).map(reader, range(8)))
-    c.process.terminate()
-    c.process.wait()
+    c.launcher.terminate()
+    c.launcher.wait()
     stalled = sum(took > 1.5 for _, took in results)
     print("1. statuses %s, %d took over 1.5 s, the slowest %.2f s" % (dict(collections.Counter(s for s, _ in results)), stalled, max(t for _, t in results)))
     return len(results), stalled, sum(s != 200 for s, _ in results)
 
 
 def through_relay(w):
-    c = w.up("small", PORT + 40)
+    c = ready_index(w, "small", PORT + 40)
     cids = [cid_of(str(i)) for i in range(10)]
-    c.publish("alice", "site", cids)
-    relay = w.serve("relay", PORT + 81, "--index", entrances(c))
+    publish_as(c, "alice", "site", cids)
+    relay = start_proxy(w, "relay", PORT + 81, "--index", entrances(c))
     time.sleep(1)
     began = time.time()
     lines = w.run("find", "--relay", relay, "--json", stdin="\n".join(cids * 200), check=False).stdout.splitlines()
@@ -59,7 +59,8 @@ def through_relay(w):
     return 2000 - seen["found"], took
 
 
-def test(w):
+def test():
+    w = Workspace()
     asked, stalled, refused = through_gateway(w)
     failed, took = through_relay(w)
     return stalled >= 3 or refused + failed > 0, (

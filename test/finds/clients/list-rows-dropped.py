@@ -5,13 +5,14 @@
 #   - In a JSON map of names to CIDs, one name with "hash" in it is taken for the label, and all other members are left out.
 # `publish` and `content deny` read lists with the same code, which the last two lines of output show.
 # CONTROL=1 swaps the first two rows, and renames that member.
-from common import *
+from clients import *
 
 
-def test(w):
-    c = w.up("cluster", PORT, "--nodes", "3")
+def test():
+    w = Workspace()
+    c = ready_index(w, "cluster", PORT, "--nodes", "3")
     a, b, absent = cid_of("a"), cid_of("b"), cid_of("absent")
-    c.publish("alice", "site", [a, b])
+    publish_as(c, "alice", "site", [a, b])
 
     def rows(first, second):
         return "%s\n%s\n" % ((second, first) if CONTROL else (first, second))
@@ -26,7 +27,7 @@ def test(w):
     }
     dropped = 0
     for what, text in lists.items():
-        r = w.run("find", "--index", c.find[0], "--json", stdin=text, check=False)
+        r = w.run("find", "--index", c.find_urls[0], "--json", stdin=text, check=False)
         print("%s: exit %d, %d lookups, error output %r" % (what, r.returncode, len(r.stdout.splitlines()), r.stderr[:60]))
         dropped += r.returncode == 0
 
@@ -35,7 +36,7 @@ def test(w):
     r = w.run(
         "publish",
         "--ingest",
-        c.ingest[0],
+        c.ingest_urls[0],
         "--dir",
         w.path("bob"),
         "--context",
@@ -46,12 +47,15 @@ def test(w):
         w.path("map.json"),
         check=False,
     )
-    print("publish of such a map: exit %d; find of its second member: exit %d" % (r.returncode, w.run("find", "--index", c.find[0], y, check=False).returncode))
+    print(
+        "publish of such a map: exit %d; find of its second member: exit %d"
+        % (r.returncode, w.run("find", "--index", c.find_urls[0], y, check=False).returncode)
+    )
     open(w.path("map.json"), "w").write(json.dumps({name: a, "serde": b}))
     r = c.admin("content", "deny", "--file", w.path("map.json"), check=False)
     print(
         "content deny of such a map: exit %d; find of its second member: exit %d"
-        % (r.returncode, w.run("find", "--index", c.find[0], b, check=False).returncode)
+        % (r.returncode, w.run("find", "--index", c.find_urls[0], b, check=False).returncode)
     )
     return dropped > 0, "%d of %d lists lost a row and gave exit status 0" % (dropped, len(lists))
 

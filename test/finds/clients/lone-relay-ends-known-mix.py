@@ -10,8 +10,7 @@ Only empty answers pass admitAbsence, so the other index's providers are returne
 
 import collections
 
-from common import World
-from ipni import *
+from clients import *
 
 READER = """
 import { createInterface } from 'node:readline'
@@ -22,14 +21,14 @@ for await (const cid of createInterface({ input: process.stdin })) console.log(a
 
 
 def typescript(c: Cluster, *relays: str) -> subprocess.Popen:
-    with open(World().js_client() + "/reader.mjs", "w") as f:
+    with open(js_client(c) + "/reader.mjs", "w") as f:
         f.write(READER)
-    c.commands.append(subprocess.Popen(["node", f.name, *relays], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
-    return c.commands[-1]
+    c.children.append(subprocess.Popen(["node", f.name, *relays], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+    return c.children[-1]
 
 
 def test() -> tuple[bool, str]:
-    real, staging, content = Cluster(), Cluster(port=PORT + 100), hashes("site", 1)
+    real, staging, content = Cluster().up(), Cluster().up(port=PORT + 100), hashes("site", 1)
     holder, leaver = Chain(), Chain()
     holder.ad(b"site", content)
     leaver.ad(b"site", content)
@@ -41,7 +40,7 @@ def test() -> tuple[bool, str]:
     real.publish(server)
 
     def serve(port: int, *argv: str) -> str:
-        real.commands.append(spawn([HUSHDEX, *argv, "--listen", "127.0.0.1:%d" % port], "%s/%d.log" % (real.tmp, port)))
+        real.children.append(spawn([HUSHDEX, *argv, "--listen", "127.0.0.1:%d" % port], "%s/%d.log" % (real.root, port)))
         url = "http://127.0.0.1:%d" % port
         wait(argv[0], lambda: fetch(url + "/ready")[0] == 200)
         return url
@@ -50,7 +49,7 @@ def test() -> tuple[bool, str]:
         process.terminate()
         process.wait()
 
-    right, moved = (serve(PORT + n, "relay", "--index", real.info["find"][0]) for n in (80, 81))
+    right, moved = (serve(PORT + n, "relay", "--index", real.find_urls[0]) for n in (80, 81))
     lookup = "%s/routing/v1/providers/%s" % (serve(PORT + 82, "gateway", "--relay", right, "--relay", moved), Cid(b"\x01\x55" + content[0]))
     node = typescript(real, right, moved) if os.environ.get("MODE") == "js" else None
 
@@ -66,12 +65,12 @@ def test() -> tuple[bool, str]:
         names = [name for name, chain in (("the holder", holder), ("the provider that removed it", leaver)) if chain.id in body]
         return "200 " + (" and ".join(names) or "nobody") if code == 200 else str(code)
 
-    need(lambda: read() == "200 the holder", 5, "the right answer")
-    stop(real.commands[1])
-    serve(PORT + 81, "relay", "--index", staging.info["find"][0])
-    need(lambda: read() == "502", 30, "the report of a mix")
+    wait("the right answer", lambda: read() == "200 the holder", 5, 0.05)
+    stop(real.children[1])
+    serve(PORT + 81, "relay", "--index", staging.find_urls[0])
+    wait("the report of a mix", lambda: read() == "502", 30, 0.05)
     if not CONTROL:
-        stop(real.commands[0])
+        stop(real.children[0])
     seen, end = collections.Counter(), time.time() + 12
     while time.time() < end:
         seen[read()] += 1

@@ -3,22 +3,23 @@
 # off from the cluster. That front seals its refusal into an HTTP 200, so nginx, which has no check of /ready, neither retries nor
 # leaves it, and now and then all four of a reader's tries go there. CONTROL=1 takes deploy/haproxy.cfg, which checks /ready.
 # Needs root, unshare, ip, nft and the balancer. It runs in a network namespace of its own.
-from common import *
+from clients import *
 from concurrent.futures import ThreadPoolExecutor
 import collections
 
 
-def test(w):
-    c = w.up("cluster", PORT, "--nodes", "3", "--fronts", "2")
+def test():
+    w = Workspace()
+    c = ready_index(w, "cluster", PORT, "--nodes", "3", "--fronts", "2")
     cids = [cid_of(str(i)) for i in range(20000)]
-    c.publish("alice", "site", cids)
-    front = c.role("front")[0]
-    os.kill(front["pid"], signal.SIGTERM)
-    wait("the front to stop", lambda: get(c.front[0] + "/health")[0] == 0)
-    w.children.append(subprocess.Popen(front["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, group=GROUP))
-    wait("the front", lambda: get(c.front[0] + "/ready")[0] == 200)
-    relay = w.serve("relay", PORT + 82, "--index", balancer(w, c.front, "haproxy" if CONTROL else "nginx"))
-    gateway = w.serve("gateway", PORT + 80, "--relay", relay)
+    publish_as(c, "alice", "site", cids)
+    front = c.fronts[0]
+    os.kill(front.pid, signal.SIGTERM)
+    wait("the front to stop", lambda: request(c.front_urls[0] + "/health")[0] == 0)
+    w.children.append(subprocess.Popen(front.argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, group=GROUP))
+    wait("the front", lambda: request(c.front_urls[0] + "/ready")[0] == 200)
+    relay = start_proxy(w, "relay", PORT + 82, "--index", balancer(w, c.front_urls, "haproxy" if CONTROL else "nginx"))
+    gateway = start_proxy(w, "gateway", PORT + 80, "--relay", relay)
 
     def ask(seconds):
         seen, end = collections.Counter(), time.time() + seconds
@@ -26,7 +27,7 @@ def test(w):
         def reader(i):
             while time.time() < end:
                 i += 16
-                seen[get(gateway + "/routing/v1/providers/" + cids[i % len(cids)])[0]] += 1
+                seen[request(gateway + "/routing/v1/providers/" + cids[i % len(cids)])[0]] += 1
                 time.sleep(0.05)
 
         list(ThreadPoolExecutor(16).map(reader, range(16)))

@@ -6,15 +6,16 @@ CONTROL=1 uses today's relay."""
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from common import *
+from clients import *
 from readers import gateway
 
 
-def test(w: World) -> tuple[bool, str]:
-    c, cid, url = w.up("cluster", PORT, "--nodes", "3"), cid_of("content"), "http://127.0.0.1:%d" % (PORT + 80)
-    c.publish("alice", "site", [cid])
+def test() -> tuple[bool, str]:
+    w = Workspace()
+    c, cid, url = ready_index(w, "cluster", PORT, "--nodes", "3"), cid_of("content"), "http://127.0.0.1:%d" % (PORT + 80)
+    publish_as(c, "alice", "site", [cid])
     program = HUSHDEX if CONTROL else os.path.join(os.environ["OLD_BIN_949F21B"], "hushdex")
-    relay = w.start([program, "relay", "--listen", url[len("http://") :], "--index", c.find[0]], "relay.log")
+    relay = w.background([program, "relay", "--listen", url[len("http://") :], "--index", c.find_urls[0]], "relay.log")
     pin, failed = re.search(r"hdx1\.[\w.-]+", c.admin("status", check=False).stdout)[0], 0
     for turn in range(4):  # since a gateway learns from the first silence
         ask = gateway(w, PORT + 81 + turn, "--relay", url, "--pin", pin)

@@ -7,18 +7,19 @@ MODE=balancer: an app that cannot close connections, as in a browser, has seen t
 
 CONTROL=1 leaves the second index out. Needs node 20."""
 
-from common import *
+from clients import *
 from readers import Balancer, app, gateway
 
 
-def test(w: World) -> tuple[bool, str]:
-    js, kept, removed = w.js_client(), cid_of("kept"), cid_of("removed")
-    right, other = w.up("right", PORT, "--nodes", "3"), w.up("other", PORT + 100, "--nodes", "3")
-    right.publish("alice", "site", [kept])
+def test() -> tuple[bool, str]:
+    w = Workspace()
+    js, kept, removed = js_client(w), cid_of("kept"), cid_of("removed")
+    right, other = ready_index(w, "right", PORT, "--nodes", "3"), ready_index(w, "other", PORT + 100, "--nodes", "3")
+    publish_as(right, "alice", "site", [kept])
     for cluster in right, other:
-        cluster.publish("alice", "old", [removed])
-    w.run("publish", "--ingest", right.ingest[0], "--dir", right.dir + "-alice", "--context", "old", "--remove")
-    a, b = right.find[0], (right if CONTROL else other).find[0]
+        publish_as(cluster, "alice", "old", [removed])
+    w.run("publish", "--ingest", right.ingest_urls[0], "--dir", right.dir + "-alice", "--context", "old", "--remove")
+    a, b = right.find_urls[0], (right if CONTROL else other).find_urls[0]
 
     if os.environ.get("MODE") == "balancer":
         one = Balancer(PORT + 81)

@@ -4,7 +4,7 @@
 # at it with "URI malformed". The router keeps the providers' order, so there every fetch fails; the gateway shuffles them.
 # CONTROL=1 gives that provider the path "100" instead. Its port is closed in both cases.
 # Needs node 20 and, unless SRC/js/node_modules exists, npm.
-from common import *
+from clients import *
 import http.server
 import threading
 
@@ -48,19 +48,31 @@ class Blocks(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def test(w):
-    js = w.js_client()
+def test():
+    w = Workspace()
+    js = js_client(w)
     open(os.path.join(js, "ask.mjs"), "w").write(SCRIPT)
     # Helia's build for Node needs Node 22, so this takes the one for browsers, as docs/web.md does.
     subprocess.run(["node_modules/.bin/esbuild", "ask.mjs", "--bundle", "--format=esm", "--outfile=bundle.mjs"], cwd=js, check=True, capture_output=True)
     threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 81), Blocks).serve_forever, daemon=True).start()
-    c = w.up("cluster", PORT, "--nodes", "3")
+    c = ready_index(w, "cluster", PORT, "--nodes", "3")
     for name, address in ("odd", "/tcp/%d/http/http-path/%s" % (PORT + 82, "100" if CONTROL else "100%25")), ("good", "/tcp/%d/http" % (PORT + 81)):
         w.run(
-            "publish", "--ingest", c.ingest[0], "--dir", w.path(name), "--context", "site", "--protocol", "http", "--addr", "/ip4/127.0.0.1" + address, *BLOCKS
+            "publish",
+            "--ingest",
+            c.ingest_urls[0],
+            "--dir",
+            w.path(name),
+            "--context",
+            "site",
+            "--protocol",
+            "http",
+            "--addr",
+            "/ip4/127.0.0.1" + address,
+            *BLOCKS,
         )
-    gateway = w.serve("gateway", PORT + 80, "--index", c.find[0], "--records-mib", "16")
-    r = subprocess.run(["node", "bundle.mjs", c.find[0], gateway, *BLOCKS], cwd=js, capture_output=True, text=True, timeout=150)
+    gateway = start_proxy(w, "gateway", PORT + 80, "--index", c.find_urls[0], "--records-mib", "16")
+    r = subprocess.run(["node", "bundle.mjs", c.find_urls[0], gateway, *BLOCKS], cwd=js, capture_output=True, text=True, timeout=150)
     if r.returncode:
         raise SetupFailed(r.stderr)
     seen = json.loads(r.stdout)

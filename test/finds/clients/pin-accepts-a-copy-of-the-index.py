@@ -6,7 +6,7 @@ Promise (docs/client.md): a reader that has the name, or a named pin, accepts no
 MODE=same: the restore has --same-index, and the original stops. Running readers must then take the copy for their index,
 also when it has started at the original's addresses. Needs node 20."""
 
-from common import *
+from clients import *
 from drills import archived, moment, moved, start_copy
 from readers import app, gateway
 
@@ -14,14 +14,15 @@ SAME = os.environ.get("MODE") == "same"
 SHIFT = 0 if SAME else 30
 
 
-def test(w: World) -> tuple[bool, str]:
+def test() -> tuple[bool, str]:
+    w = Workspace()
     original, early, later = archived(w, PORT), cid_of("early"), cid_of("later")
-    original.publish("alice", "early", [early])
+    publish_as(original, "alice", "early", [early])
     then = moment()
-    original.publish("alice", "later", [later])
-    status, js = json.loads(original.admin("status", "--json", check=False).stdout), w.js_client()
-    urls = [moved(url, SHIFT) for url in original.find]
-    relay = w.serve("relay", PORT + 80, "--index", urls[0])
+    publish_as(original, "alice", "later", [later])
+    status, js = json.loads(original.admin("status", "--json", check=False).stdout), js_client(w)
+    urls = [moved(url, SHIFT) for url in original.find_urls]
+    relay = start_proxy(w, "relay", PORT + 80, "--index", urls[0])
     readers = {
         "gateway with the name": gateway(w, PORT + 81, "--index", urls[0], "--expect", status["name"]),
         "gateway with the pin": gateway(w, PORT + 82, "--relay", relay, "--pin", status["named_pin"]),
@@ -30,8 +31,8 @@ def test(w: World) -> tuple[bool, str]:
     if SAME:
         readers |= {"unnamed gateway": gateway(w, PORT + 83, "--index", ",".join(urls)), "unnamed app": app(w, js, {"index": urls})}
         wait("the original to answer", lambda: {ask(later) for ask in readers.values()} == {"found"})
-        original.process.terminate()
-        original.process.wait()
+        original.launcher.terminate()
+        original.launcher.wait()
 
     start_copy(w, original, then, SHIFT, *(["--same-index"] if SAME else []))
 

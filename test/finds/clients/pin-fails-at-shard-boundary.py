@@ -3,18 +3,19 @@
 # is 16 times the pin's size, and not about 60. The same refuses `--relay --candidates 512`, with about 600 entries in the
 # bucket, where the limit is 2,048. The other buckets are as large, and are answered.
 # Here: nine nodes, `key size 1000`, and then 25,000 hashes. CONTROL=1 has six nodes, whose one boundary no bucket crosses.
-from common import *
+from clients import *
 import collections
 import re
 
 
-def test(w):
-    c = w.up("cluster", PORT, "--nodes", "6" if CONTROL else "9", "--fronts", "1")
+def test():
+    w = Workspace()
+    c = ready_index(w, "cluster", PORT, "--nodes", "6" if CONTROL else "9", "--fronts", "1")
     pin = re.search(r"hdx1\.\S{46,47}", c.admin("key", "size", "1000").stdout).group(0)
     cids = [cid_of(str(i)) for i in range(25000)]
-    c.publish("alice", "site", cids)
-    relay = w.serve("relay", PORT + 80, "--index", c.front[0])
-    wait("the estimate", lambda: json.loads(get(c.front[0] + "/hushdex/v1/layout")[1])["keys"] > 20000)
+    publish_as(c, "alice", "site", cids)
+    relay = start_proxy(w, "relay", PORT + 80, "--index", c.front_urls[0])
+    wait("the estimate", lambda: json.loads(request(c.front_urls[0] + "/hushdex/v1/layout")[1])["keys"] > 20000)
     failed = 0
     for name, flags in ("pin " + pin[:7], ["--pin", pin]), ("--candidates 512", ["--candidates", "512"]):
         lines = [json.loads(line) for line in w.run("find", "--relay", relay, "--json", *flags, stdin="\n".join(cids[:600]), check=False).stdout.splitlines()]

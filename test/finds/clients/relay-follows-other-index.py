@@ -4,17 +4,18 @@
 The relay is given production's two fronts. Front 2 is stopped, and a front of staging takes its address. Production is healthy.
 Readers without a pin get staging's key from the relay, and believe its answers. CONTROL=1 gives staging's front an unused port."""
 
-from common import *
+from clients import *
 import collections
 
 
-def test(w):
-    production = w.up("production", PORT, "--nodes", "3", "--fronts", "2")
-    staging = w.up("staging", PORT + 40, "--nodes", "3", "--fronts", "1")
+def test():
+    w = Workspace()
+    production = ready_index(w, "production", PORT, "--nodes", "3", "--fronts", "2")
+    staging = ready_index(w, "staging", PORT + 40, "--nodes", "3", "--fronts", "1")
     ours = [cid_of("production %d" % i) for i in range(200)]
-    production.publish("alice", "site", ours)
-    staging.publish("bob", "trial", [cid_of("staging %d" % i) for i in range(200)])
-    relay = w.serve("relay", PORT + 80, "--index", production.front[0], "--index", production.front[1])
+    publish_as(production, "alice", "site", ours)
+    publish_as(staging, "bob", "trial", [cid_of("staging %d" % i) for i in range(200)])
+    relay = start_proxy(w, "relay", PORT + 80, "--index", production.front_urls[0], "--index", production.front_urls[1])
 
     def ask(rounds):
         seen = collections.Counter()
@@ -27,21 +28,21 @@ def test(w):
 
     if ask(2)["found"] != 20:
         raise SetupFailed("the relay does not find production's content")
-    old = production.role("front")[1]
-    address = flag(old, "--listen")
-    os.kill(old["pid"], signal.SIGTERM)
-    wait("the front to stop", lambda: get("http://" + address + "/health")[0] == 0)
+    old = production.fronts[1]
+    address = old.flag("--listen")
+    os.kill(old.pid, signal.SIGTERM)
+    wait("the front to stop", lambda: request("http://" + address + "/health")[0] == 0)
     if CONTROL:
         address = "127.0.0.1:%d" % (PORT + 82)
-    argv = list(staging.role("front")[0]["argv"])
+    argv = list(staging.fronts[0].argv)
     values = {"--name": "front-new", "--dir": w.path("front-new"), "--listen": address, "--url": "http://" + address, "--mesh": "127.0.0.1:%d" % (PORT + 81)}
     for name, value in values.items():
         if name in argv:
             argv[argv.index(name) + 1] = value
-    w.start(argv, "front-new.log")
-    wait("staging's new front", lambda: get("http://" + address + "/ready")[0] == 200)
+    w.background(argv, "front-new.log")
+    wait("staging's new front", lambda: request("http://" + address + "/ready")[0] == 200)
     seen = ask(50)
-    direct = w.run("find", "--index", production.front[0], "--index", production.front[1], ours[0], check=False)
+    direct = w.run("find", "--index", production.front_urls[0], "--index", production.front_urls[1], ours[0], check=False)
     print("without the relay, the same two URLs give: exit %d %s" % (direct.returncode, direct.stderr.strip()[:150]))
     return seen["nobody"] > 0, "lookups of acknowledged content through the relay: %s" % dict(seen)
 

@@ -14,15 +14,15 @@ only update under way waits out recordsSilence, 30 s, and the copy is of no use 
 
 import threading
 
-from hx import *
+from rig import *
 
 private_namespaces()
 
 
 def serve(c: Cluster, *argv: str) -> int:
     port = c.take_port()
-    c.others.append(spawn([HUSHDEX, *argv, "--listen", "127.0.0.1:%d" % port], "%s/%d.log" % (c.root, port)))
-    wait(argv[0], lambda: get(url(port) + "/ready")[0] == 200)
+    c.children.append(spawn([HUSHDEX, *argv, "--listen", "127.0.0.1:%d" % port], "%s/%d.log" % (c.root, port)))
+    wait(argv[0], lambda: fetch(url(port) + "/ready", timeout=2)[0] == 200)
     return port
 
 
@@ -35,33 +35,34 @@ def lose_at_first_full_packet(c: Cluster, port: int) -> None:
     c.nft("table inet lose { set gone { type inet_service; flags dynamic; }; chain out { type filter hook output priority 0; %s; }; }" % rules)
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
     subprocess.run("ip link set lo mtu 1500 gso_max_segs 1".split(), check=True)
-    c.plan()
-    front = c.add("front", "front-1", ["--cache-mib", "32"])
-    c.start()
+    c.plan(cache=64, patience=90, own_gids=True)
+    front = c.add("front", ["--cache-mib", "32"], name="front-1")
+    c.start().await_healthy()
     content = cids("site", 2000)
-    c.must_publish("site", content)
+    c.publish_cids("site", content)
     stop = threading.Event()
 
     def publish() -> None:
         while not stop.wait(0.3):
             name = str(time.time_ns())
             addrs = ["--addr=/dns4/%s-%d.a-rather-long-name-of-a-region.example.org/tcp/4001" % (name, i) for i in range(40)]
-            c.publish(name, cids(name, 3), provider="busy", flags=addrs)  # so that an update takes several packets
+            c.publish_cids(name, cids(name, 3), provider="busy", flags=addrs, check=False)  # so that an update takes several packets
 
     threading.Thread(target=publish, daemon=True).start()
     sound, doomed = (serve(c, "relay", "--index", front.url) for _ in range(2))
     gateway = url(serve(c, "gateway", "--relay", url(sound), "--relay", url(doomed), "--records-mib", "64")) + "/routing/v1/providers/"
     time.sleep(12)
-    if any(get(gateway + name)[0] != 200 for name in content[:20]):
+    if any(fetch(gateway + name, timeout=2)[0] != 200 for name in content[:20]):
         raise SetupFailed("a lookup failed before the fault")
     lose_at_first_full_packet(c, doomed)
     wait("an update through that relay", lambda: b"elements" in subprocess.check_output("nft list set inet lose gone".split()))
     began, failed, asked = time.time(), [], 0
     time.sleep(5)
     while (at := time.time() - began) < 36:
-        status, body = get(gateway + content[asked := asked + 1], timeout=10)
+        status, body = fetch(gateway + content[asked := asked + 1], timeout=10)
         if status != 200:
             failed.append((at, body.strip()))
         time.sleep(0.1)

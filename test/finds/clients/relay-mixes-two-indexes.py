@@ -2,24 +2,25 @@
 # Shows that a relay whose --index URLs lead to two indexes makes readers without a pin say "nobody has it" for acknowledged content,
 # about half of the time, in turns of 3 s. The relay has no check of `cluster` at all: it offers the key of whichever index it asked
 # last, and readers try again until they reach that one. Both URLs are healthy from the start, where the Go client gives ErrMixedIndexes.
-# CONTROL=1 gives the relay two URLs of the same index. Imports lib/common.py.
-from common import *
+# CONTROL=1 gives the relay two URLs of the same index.
+from clients import *
 import collections
 
 
-def test(w):
-    production, staging = w.up("production", PORT, "--nodes", "3"), w.up("staging", PORT + 30, "--nodes", "3")
+def test():
+    w = Workspace()
+    production, staging = ready_index(w, "production", PORT, "--nodes", "3"), ready_index(w, "staging", PORT + 30, "--nodes", "3")
     cids = [cid_of(str(i)) for i in range(100)]
-    production.publish("alice", "site", cids)
-    staging.publish("bob", "site", [cid_of("other")])
-    urls = ["--index", production.find[0], "--index", (production if CONTROL else staging).find[1]]
+    publish_as(production, "alice", "site", cids)
+    publish_as(staging, "bob", "site", [cid_of("other")])
+    urls = ["--index", production.find_urls[0], "--index", (production if CONTROL else staging).find_urls[1]]
     print("asked directly:", w.run("find", *urls, cids[0], check=False).stderr.strip() or "found")
-    relay = w.serve("relay", PORT + 80, *urls)
+    relay = start_proxy(w, "relay", PORT + 80, *urls)
     seen, end = collections.Counter(), time.time() + 40
     while time.time() < end:
         seen[("found", "nobody has it", "error")[w.run("find", "--relay", relay, cids[0], check=False).returncode]] += 1
         time.sleep(0.2)
-    print("the relay's /ready: %d, and its log: %r" % (get(relay + "/ready")[0], open(w.path("relay-%d.log" % (PORT + 80))).read()))
+    print("the relay's /ready: %d, and its log: %r" % (request(relay + "/ready")[0], open(w.path("relay-%d.log" % (PORT + 80))).read()))
     return seen["nobody has it"] > 0, "through the relay: %s" % dict(seen)
 
 

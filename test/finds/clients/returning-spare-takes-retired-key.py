@@ -1,43 +1,45 @@
 #!/usr/bin/env python3
 # Shows that a spare which was down during `key retire` takes the retired key for some milliseconds when it starts again.
 # WHO is node-4 (a spare, the default) or front-1. FAULT is kill (the default) or pause, which needs BACKLOG=3.
-# CONTROL=1 stops the server only after `key retire`. Imports store/hx.py.
+# CONTROL=1 stops the server only after `key retire`.
 import os
 import sys
 import threading
 import urllib.error
 import urllib.request
+
 sys.path.insert(0, os.path.join(os.environ.get("SRC", "."), "test", "finds", "store"))
-from hx import *
+from kit import *
 
 WHO, FAULT, BACKLOG = os.environ.get("WHO", "node-4"), os.environ.get("FAULT", "kill"), int(os.environ.get("BACKLOG", "0"))
 
 
-def test(c):
-    for m in c.members:
-        c.argv[m][c.argv[m].index("--nodes") + 1] = "3"
-    for name in c.argv:
+def test():
+    c = planned(nodes=4, fronts=int(WHO == "front-1"))
+    for member in c.members:
+        member.flags[member.flags.index("--nodes") + 1] = "3"
+    for name in c.named():
         if name != "node-4":
-            c.start(name)
-    until(lambda: all(c.ready(n) for n in c.nodes[:3]), 30)
-    c.up()
-    content, relay, taken = hashes("a", 1000), "http://127.0.0.1:%d" % (PORT + 80), []
-    c.must_publish("alice", "site", content)
-    c.extra.append(subprocess.Popen([HUSHDEX, "relay", "--listen", relay[7:], "--index", c.url(WHO)], stderr=subprocess.DEVNULL))
+            c[name].start()
+    until(lambda: all(c[n].ready() for n in c.named("node")[:3]), 30)
+    c.start().await_ready()
+    content, relay, taken = hex_hashes("a", 1000), "http://127.0.0.1:%d" % (PORT + 80), []
+    publish_as(c, "alice", "site", content)
+    c.children.append(subprocess.Popen([HUSHDEX, "relay", "--listen", relay[7:], "--index", c[WHO].url], stderr=subprocess.DEVNULL))
 
     def key(*words):
-        code, text = c.admin("key", *words)
+        code, text = c.admin("key", *words, check=False).outcome
         if code:
             raise SetupFailed(text)
         return next(word for word in text.split() if word.startswith("hdx1."))
 
     def stop():
-        c.stop(WHO) if FAULT == "kill" else c.procs[WHO].send_signal(signal.SIGSTOP)
+        c[WHO].kill() if FAULT == "kill" else c[WHO].signal(signal.SIGSTOP)
 
     pin = key("size", "1000")
     for i in range(4):
         gateway = "127.0.0.1:%d" % (PORT + 81 + i)
-        c.extra.append(subprocess.Popen([HUSHDEX, "gateway", "--listen", gateway, "--relay", relay, "--pin", pin], stderr=subprocess.DEVNULL))
+        c.children.append(subprocess.Popen([HUSHDEX, "gateway", "--listen", gateway, "--relay", relay, "--pin", pin], stderr=subprocess.DEVNULL))
 
         def answered():
             try:
@@ -55,7 +57,7 @@ def test(c):
         if not CONTROL:
             stop()
         for j in range(BACKLOG):
-            c.must_publish("alice", "more %d %d" % (i, j), hashes("%d %d" % (i, j), 200000))
+            publish_as(c, "alice", "more %d %d" % (i, j), hex_hashes("%d %d" % (i, j), 200000))
         pin = key("rotate")
         key("retire")
         time.sleep(3)
@@ -64,10 +66,10 @@ def test(c):
         readers = [threading.Thread(target=ask, args=(time.time() + 3,)) for _ in range(3)]
         for reader in readers:
             reader.start()
-        c.start(WHO) if FAULT == "kill" else c.procs[WHO].send_signal(signal.SIGCONT)
+        c[WHO].start() if FAULT == "kill" else c[WHO].signal(signal.SIGCONT)
         for reader in readers:
             reader.join()
     return bool(taken), "%d lookups with a retired pin were answered, after %d of 4 returns" % (len(taken), len(set(taken)))
 
 
-main(test, nodes=4, fronts=int(WHO == "front-1"))
+main(test)

@@ -4,7 +4,7 @@
 # It then takes its next layout from that server, and stays with the other index for good, also after that server is gone.
 # Here the gateway is given production's front 1. Production's front 2 is stopped, and staging starts a front on its port.
 # CONTROL=1 starts staging's new front on an unused port.
-from common import *
+from clients import *
 import collections
 
 
@@ -16,20 +16,21 @@ def with_flags(argv, values):
     return argv
 
 
-def test(w):
-    production = w.up("production", PORT, "--nodes", "3", "--fronts", "2")
-    staging = w.up("staging", PORT + 40, "--nodes", "3", "--fronts", "1")
+def test():
+    w = Workspace()
+    production = ready_index(w, "production", PORT, "--nodes", "3", "--fronts", "2")
+    staging = ready_index(w, "staging", PORT + 40, "--nodes", "3", "--fronts", "1")
     names = ["production %d" % i for i in range(5000)]
     ours, theirs = [cid_of(name) for name in names], [cid_of("staging %d" % i) for i in range(5000)]
-    production.publish("alice", "site", ours)
-    staging.publish("bob", "trial", theirs)
-    given = production.front[0]
-    gateway = w.serve("gateway", PORT + 80, "--index", given, "--records-mib", "16")
+    publish_as(production, "alice", "site", ours)
+    publish_as(staging, "bob", "trial", theirs)
+    given = production.front_urls[0]
+    gateway = start_proxy(w, "gateway", PORT + 80, "--index", given, "--records-mib", "16")
 
     def ask(cids, pause=0):
         seen = collections.Counter()
         for cid in cids:
-            status, body = get(gateway + "/routing/v1/providers/" + cid)
+            status, body = request(gateway + "/routing/v1/providers/" + cid)
             seen["error" if status != 200 else "found" if json.loads(body)["Providers"] else "nobody"] += 1
             time.sleep(pause)
         return seen
@@ -37,23 +38,23 @@ def test(w):
     if ask(ours[:200])["found"] != 200:
         raise SetupFailed("the gateway does not find production's content")
 
-    old = production.role("front")[1]
-    address = flag(old, "--listen")
+    old = production.fronts[1]
+    address = old.flag("--listen")
     if address in given:
         raise SetupFailed("the wrong front")
-    os.kill(old["pid"], signal.SIGTERM)
-    wait("the front to stop", lambda: get("http://" + address + "/health")[0] == 0)
-    wait("production to drop it", lambda: address.encode() not in get(given + "/hushdex/v1/layout")[1])
+    os.kill(old.pid, signal.SIGTERM)
+    wait("the front to stop", lambda: request("http://" + address + "/health")[0] == 0)
+    wait("production to drop it", lambda: address.encode() not in request(given + "/hushdex/v1/layout")[1])
     if CONTROL:
         address = "127.0.0.1:%d" % (PORT + 82)
-    new = w.start(
+    new = w.background(
         with_flags(
-            staging.role("front")[0]["argv"],
+            staging.fronts[0].argv,
             {"--name": "front-new", "--dir": w.path("front-new"), "--listen": address, "--url": "http://" + address, "--mesh": "127.0.0.1:%d" % (PORT + 81)},
         ),
         "front-new.log",
     )
-    wait("staging's new front", lambda: get("http://" + address + "/ready")[0] == 200)
+    wait("staging's new front", lambda: request("http://" + address + "/ready")[0] == 200)
 
     first = ask(ours[:200], 0.05)
     print("production's content, while the address is reused:", dict(first))

@@ -5,16 +5,17 @@ CONTROL=1 leaves the answers quick. Needs node 20."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from common import *
+from clients import *
 from readers import Balancer, app, gateway
 
 
-def test(w: World) -> tuple[bool, str]:
-    js, cid = w.js_client(), cid_of("content")
-    c = w.up("cluster", PORT, "--nodes", "3")
-    c.publish("alice", "site", [cid])
-    pin, way = re.search(r"hdx1\.[\w.-]+", c.admin("status", check=False).stdout)[0], Balancer(PORT + 80, c.find[0])
-    relays = [w.serve("relay", PORT + 81 + i, "--index", way.url) for i in range(2)]
+def test() -> tuple[bool, str]:
+    w = Workspace()
+    js, cid = js_client(w), cid_of("content")
+    c = ready_index(w, "cluster", PORT, "--nodes", "3")
+    publish_as(c, "alice", "site", [cid])
+    pin, way = re.search(r"hdx1\.[\w.-]+", c.admin("status", check=False).stdout)[0], Balancer(PORT + 80, c.find_urls[0])
+    relays = [start_proxy(w, "relay", PORT + 81 + i, "--index", way.url) for i in range(2)]
     frozen = w.children[-1]
     go = gateway(w, PORT + 85, "--relay", relays[0], "--relay", relays[1], "--pin", pin)
     ts = app(w, js, {"relay": relays, "pin": pin, "apartMs": 100})

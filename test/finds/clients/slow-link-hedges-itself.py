@@ -4,10 +4,9 @@
 # Here 50 providers have one hash in 60 contexts each (an answer of 800 kB). The link from the find URLs has 3 Mbit/s for the Go
 # client, where one plain POST takes 2.2 s, and 2 Mbit/s for the TypeScript client (3.3 s). CONTROL=1 sends the same lookups over the
 # same links through a relay, where the answer is larger (padded) but the clients do not hedge while it arrives.
-# Imports lib/common.py and lib/ipni.py. Needs root, unshare, tc, nft, node 20 and, unless SRC/js/node_modules exists, npm.
+# Needs root, unshare, tc, nft, node 20 and, unless SRC/js/node_modules exists, npm.
 
-from common import *
-import ipni
+from clients import *
 
 SCRIPT = """
 import { Hushdex } from './dist/index.js'
@@ -20,24 +19,23 @@ def sh(command):
     return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout
 
 
-def test(w):
-    js = w.js_client()
+def test():
+    w = Workspace()
+    js = js_client(w)
     open(js + "/ask.mjs", "w").write(SCRIPT)
-    c, hot, heads = w.up("cluster", PORT), sha256_mh(b"hot"), []
+    c, hot, heads = ready_index(w, "cluster", PORT), mh(b"hot"), []
     for p in range(50):
-        chain = ipni.Chain()
-        server = ipni.Server(chain, PORT + 100 + p)
+        chain = Chain()
+        server = Server(chain, PORT + 100 + p)
         for i in range(60):
-            chain.ad(
-                b"%059d" % i, [hot] + ipni.hashes("%d/%d" % (p, i), 20), metadata=b"\xa0\x12\x64" + b"x" * 100, addrs=["/dns4/p%d.example/tcp/443/https" % p]
-            )
-        body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [ipni.b64(server.multiaddr())]}).encode()
-        ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
+            chain.ad(b"%059d" % i, [hot] + hashes("%d/%d" % (p, i), 20), metadata=b"\xa0\x12\x64" + b"x" * 100, addrs=["/dns4/p%d.example/tcp/443/https" % p])
+        body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [b64(server.multiaddr())]}).encode()
+        request(c.ingest_urls[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
         heads.append(chain.head)
     for head in heads:
-        wait("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
-    option, url = ("relay", w.serve("relay", PORT + 80, "--index", c.find[0])) if CONTROL else ("index", c.find[0])
-    slow = [url] if CONTROL else c.find
+        wait("the acknowledgement", lambda: b'"acknowledged"' in request(c.ingest_urls[0] + "/sync/status/ad/%s" % head)[1])
+    option, url = ("relay", start_proxy(w, "relay", PORT + 80, "--index", c.find_urls[0])) if CONTROL else ("index", c.find_urls[0])
+    slow = [url] if CONTROL else c.find_urls
     sh(
         "ip link set lo mtu 1500 gso_max_size 1500 && tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:2 htb rate 1gbit quantum 1500"
     )
@@ -55,16 +53,16 @@ def test(w):
         return got
 
     def go():
-        line = json.loads(w.run("find", "--json", "--" + option, url, cid_text(hot), check=False).stdout)
+        line = json.loads(w.run("find", "--json", "--" + option, url, raw_cid(hot), check=False).stdout)
         return line.get("error") or str(len(line["records"]))
 
     key, failed = slot("hot").to_bytes(2, "big"), {}
-    for name, kbit, ask in ("Go", 3000, go), ("TypeScript", 2000, lambda: sh("node %s/ask.mjs %s %s %s" % (js, option, url, cid_text(hot))).strip()):
+    for name, kbit, ask in ("Go", 3000, go), ("TypeScript", 2000, lambda: sh("node %s/ask.mjs %s %s %s" % (js, option, url, raw_cid(hot))).strip()):
         sh("tc qdisc replace dev lo parent 1:2 handle 2: tbf rate %dkbit burst 8k latency 100ms" % kbit)
         if not CONTROL:
             measured(
                 "one plain POST at %d kbit/s" % kbit,
-                lambda: "%d bytes" % len(get(url + "/hushdex/v1/lookup", 30, b"\1\1\x0c" + bytes([key[0], key[1] & 0xF0]))[1]),
+                lambda: "%d bytes" % len(request(url + "/hushdex/v1/lookup", timeout=30, data=b"\1\1\x0c" + bytes([key[0], key[1] & 0xF0]))[1]),
             )
         failed[name] = sum(measured(name, ask) != "3000" for _ in range(5))
     return any(

@@ -3,7 +3,7 @@
 # acknowledged content, although it has seen the URL answer for both in turn: what a WebSocket's opening says is not counted.
 # The balancer gives connections to staging and production in turn. One reader asks, a lookup at a time. Answers count only from 2 s after
 # the gateway has been sent staging's mark, production's, and staging's again. CONTROL=1 has two nodes of production behind the balancer.
-from common import *
+from clients import *
 import collections
 import itertools
 import socket
@@ -43,17 +43,18 @@ class Balancer:
         return changes[2] if len(changes) > 2 else None
 
 
-def test(w):
-    production, staging = w.up("production", PORT, "--nodes", "3"), w.up("staging", PORT + 40, "--nodes", "3")
+def test():
+    w = Workspace()
+    production, staging = ready_index(w, "production", PORT, "--nodes", "3"), ready_index(w, "staging", PORT + 40, "--nodes", "3")
     ours = [cid_of("production %d" % i) for i in range(20000)]
-    production.publish("alice", "site", ours)
-    staging.publish("bob", "trial", [cid_of("staging %d" % i) for i in range(20000)])
-    balancer = Balancer(PORT + 80, [production.find[1] if CONTROL else staging.find[0], production.find[0]])
-    gateway = w.serve("gateway", PORT + 81, "--index", balancer.url)
+    publish_as(production, "alice", "site", ours)
+    publish_as(staging, "bob", "trial", [cid_of("staging %d" % i) for i in range(20000)])
+    balancer = Balancer(PORT + 80, [production.find_urls[1] if CONTROL else staging.find_urls[0], production.find_urls[0]])
+    gateway = start_proxy(w, "gateway", PORT + 81, "--index", balancer.url)
     start, seen, last = time.time(), collections.Counter(), 0
     for cid in itertools.cycle(ours):
         began, back = time.time(), start if CONTROL else balancer.went_back_at()
-        status, body = get(gateway + "/routing/v1/providers/" + cid)
+        status, body = request(gateway + "/routing/v1/providers/" + cid)
         answer = "HTTP %d" % status if status != 200 else "found" if json.loads(body)["Providers"] else "nobody"
         if back and began > back + 2:
             seen[answer] += 1

@@ -5,28 +5,29 @@
 # refusing on them, and the client never replaces a stream that answers, nor tries a new connection after a refusal.
 # CONTROL=1 leaves out the earlier restart. BALANCER=nginx takes deploy/nginx.conf in place of deploy/haproxy.cfg.
 # Needs root, unshare, ip, nft and the balancer. It runs in a network namespace of its own.
-from common import *
+from clients import *
 from concurrent.futures import ThreadPoolExecutor
 import collections
 
 
-def test(w):
-    c = w.up("cluster", PORT, "--nodes", "3", "--fronts", "2")
+def test():
+    w = Workspace()
+    c = ready_index(w, "cluster", PORT, "--nodes", "3", "--fronts", "2")
     cids = [cid_of(str(i)) for i in range(20000)]
-    c.publish("alice", "site", cids)
+    publish_as(c, "alice", "site", cids)
 
     def restart(i, meanwhile=lambda: None, **how):
-        p = c.role("front")[i]
-        os.kill(p["pid"], signal.SIGTERM)
-        wait("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+        p = c.fronts[i]
+        os.kill(p.pid, signal.SIGTERM)
+        wait("the front to stop", lambda: request(c.front_urls[i] + "/health")[0] == 0)
         meanwhile()
-        w.children.append(subprocess.Popen(p["argv"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **how))
-        wait("the front", lambda: get(c.front[i] + "/ready")[0] == 200)
+        w.children.append(subprocess.Popen(p.argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **how))
+        wait("the front", lambda: request(c.front_urls[i] + "/ready")[0] == 200)
         time.sleep(3)
 
     restart(0, group=GROUP)
-    url = balancer(w, c.front, os.environ.get("BALANCER", "haproxy"))
-    gateway = w.serve("gateway", PORT + 80, "--index", url, "--records-mib", "16")
+    url = balancer(w, c.front_urls, os.environ.get("BALANCER", "haproxy"))
+    gateway = start_proxy(w, "gateway", PORT + 80, "--index", url, "--records-mib", "16")
 
     def ask(seconds):
         seen, end = collections.Counter(), time.time() + seconds
@@ -34,14 +35,14 @@ def test(w):
         def reader(i):
             while time.time() < end:
                 i += 16
-                seen[get(gateway + "/routing/v1/providers/" + cids[i % len(cids)])[0]] += 1
+                seen[request(gateway + "/routing/v1/providers/" + cids[i % len(cids)])[0]] += 1
                 time.sleep(0.05)
 
         list(ThreadPoolExecutor(16).map(reader, range(16)))
         return seen
 
     def streams():
-        return [int(re.search(rb"(?m)^hushdex_reader_streams (\d+)", get(f + "/metrics")[1]).group(1)) for f in c.front]
+        return [int(re.search(rb"(?m)^hushdex_reader_streams (\d+)", request(f + "/metrics")[1]).group(1)) for f in c.front_urls]
 
     ask(3)
     print("streams at each front:", streams())
@@ -49,10 +50,10 @@ def test(w):
         restart(1, lambda: print("while the second front restarts:", dict(ask(3))))
         print("after that:", dict(ask(3)), "and the streams:", streams())
 
-    cut_off(c, c.role("front")[0])
+    cut_off(c, c.fronts[0])
     print("the first 10 s of the cut:", dict(ask(10)))
     seen = ask(50)
-    print("the next 50 s:", dict(seen), "/ready of the fronts:", [get(f + "/ready")[0] for f in c.front])
+    print("the next 50 s:", dict(seen), "/ready of the fronts:", [request(f + "/ready")[0] for f in c.front_urls])
     fresh = w.run("find", "--index", url, *cids[:100], check=False).returncode
     print("hushdex find through the balancer exits with", fresh)
     failed, total = sum(seen.values()) - seen[200], sum(seen.values())

@@ -4,11 +4,11 @@ One that a rebuild's swap drops must too. Otherwise a lookup that spans the swap
 
 CONTROL=1 moves the hash by advertisements."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, chain, content = Cluster("--format", "ipni"), Chain(), hashes("site", 1)
+    c, chain, content = Cluster().up("--format", "ipni"), Chain(), hashes("site", 1)
     server = c.serve(chain)
     trunk = chain.ad(b"trunk", content)
     chain.ad(b"abandoned", content)
@@ -17,14 +17,14 @@ def test():
     chain.head = trunk
     chain.ad(b"branch", hashes("branch", 1))
     c.publish(server)
-    url = c.info["find"][0] + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"abandoned").digest())
-    need(lambda: request(url)[0] == 200, 5, "the metadata")
+    url = c.find_urls[0] + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"abandoned").digest())
+    wait("the metadata", lambda: request(url)[0] == 200, 5, 0.05)
     if CONTROL:
         chain.ad(b"trunk", content)
         chain.ad(b"abandoned", remove=True)
         c.publish(server)
     else:
-        need(lambda: succeeds(c.forget(chain.id)), 0, "the rebuild")
+        wait("the rebuild", lambda: succeeds(c.forget(chain.id)), 0)
     code = request(url)[0]
     return code != 200, "just after the context has gone, /metadata answers %d" % code
 

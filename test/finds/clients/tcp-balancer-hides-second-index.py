@@ -4,15 +4,16 @@
 Only the first index has the content. The readers are made to meet both, and then keep their connections, which lead to the second.
 Later the balancer is mended, and those that were told the name must recover. CONTROL=1 leaves the second index out. Needs node 20."""
 
-from common import *
+from clients import *
 from readers import Balancer, app
 
 
-def test(w):
-    js, cid = w.js_client(), cid_of("content")
-    right, other = w.up("right", PORT, "--nodes", "3"), w.up("other", PORT + 100, "--nodes", "3")
-    right.publish("alice", "site", [cid])
-    a, b = right.find[0], (right if CONTROL else other).find[0]
+def test():
+    w = Workspace()
+    js, cid = js_client(w), cid_of("content")
+    right, other = ready_index(w, "right", PORT, "--nodes", "3"), ready_index(w, "other", PORT + 100, "--nodes", "3")
+    publish_as(right, "alice", "site", [cid])
+    a, b = right.find_urls[0], (right if CONTROL else other).find_urls[0]
     balancers = [Balancer(PORT + n) for n in (81, 82, 83, 84)]
     name = json.loads(right.admin("status", "--json", check=False).stdout)["name"]
 
@@ -22,10 +23,10 @@ def test(w):
 
     lead_to(a)
     readers = {}
-    for way, url in ("index", balancers[0].url), ("relay", w.serve("relay", PORT + 80, "--index", balancers[1].url)):
+    for way, url in ("index", balancers[0].url), ("relay", start_proxy(w, "relay", PORT + 80, "--index", balancers[1].url)):
         readers[way] = app(w, js, {way: url})
     readers["named index"] = app(w, js, {"index": balancers[2].url, "expect": name})
-    readers["named relay"] = app(w, js, {"relay": w.serve("relay", PORT + 85, "--index", balancers[3].url, "--expect", name)})
+    readers["named relay"] = app(w, js, {"relay": start_proxy(w, "relay", PORT + 85, "--index", balancers[3].url, "--expect", name)})
 
     def ask():
         time.sleep(0.5)

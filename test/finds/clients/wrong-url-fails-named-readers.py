@@ -7,20 +7,21 @@ CONTROL=1: the other URLs lead to the same index. Needs node 20."""
 
 import collections
 
-from common import *
+from clients import *
 from readers import Balancer, app, gateway
 
 
-def test(w: World) -> tuple[bool, str]:
-    cid, js = cid_of("a"), w.js_client()
-    right, other = w.up("right", PORT, "--nodes", "3"), w.up("other", PORT + 100, "--nodes", "3")
-    right.publish("alice", "site", [cid])
-    other.publish("bob", "site", [cid_of("b")])
+def test() -> tuple[bool, str]:
+    w = Workspace()
+    cid, js = cid_of("a"), js_client(w)
+    right, other = ready_index(w, "right", PORT, "--nodes", "3"), ready_index(w, "other", PORT + 100, "--nodes", "3")
+    publish_as(right, "alice", "site", [cid])
+    publish_as(other, "bob", "site", [cid_of("b")])
     status = json.loads(right.admin("status", "--json", check=False).stdout)
-    name, wrong = status["name"], (right if CONTROL else other).find
-    urls, mixed = ",".join([right.find[0], *wrong]), [wrong[0], right.find[0]]
-    relay = w.serve("relay", PORT + 80, "--index", urls, "--expect", name)
-    many = [right.find[0]] + [Balancer(PORT + 91 + n, wrong[0]).url for n in range(7)]
+    name, wrong = status["name"], (right if CONTROL else other).find_urls
+    urls, mixed = ",".join([right.find_urls[0], *wrong]), [wrong[0], right.find_urls[0]]
+    relay = start_proxy(w, "relay", PORT + 80, "--index", urls, "--expect", name)
+    many = [right.find_urls[0]] + [Balancer(PORT + 91 + n, wrong[0]).url for n in range(7)]
     readers = {
         "gateway": gateway(w, PORT + 82, "--index", urls, "--expect", name),
         "gateway, balancer": gateway(w, PORT + 83, "--index", Balancer(PORT + 88, *mixed).url, "--expect", name),
@@ -33,7 +34,7 @@ def test(w: World) -> tuple[bool, str]:
     readers = {"app, mended balancer": app(w, js, {"index": mended.url, "expect": name})} | readers  # first, before its connections are idle
     for _ in range(5):
         readers["app, mended balancer"](cid)
-    mended.give_new_connections_to(right.find[0])
+    mended.give_new_connections_to(right.find_urls[0])
     seen = {way: collections.Counter(time.sleep(0.1) or ask(cid) for _ in range(40)) for way, ask in readers.items()}
     failing = {way: dict(got) for way, got in seen.items() if set(got) != {"found"}}
     return bool(failing), "readers that did not always find it: %s" % failing

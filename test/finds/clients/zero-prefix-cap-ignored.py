@@ -2,7 +2,7 @@
 # Shows that `--max-prefix-bits 0`, which asks to send no prefix at all and is what the manual's log2(n / candidates) gives for a
 # small index, is taken without a word as 32. A server that claims a large index then gets 32 bits of the key. The TypeScript
 # client refuses 0. Here the server is a stand-in that claims 60 billion keys and notes each query. CONTROL=1 gives 1.
-from common import *
+from clients import *
 import http.server
 import threading
 
@@ -32,7 +32,8 @@ class Server(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def test(w):
+def test():
+    w = Workspace()
     threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", PORT), Server).serve_forever, daemon=True).start()
     cap = 1 if CONTROL else 0
     r = w.run("find", "--index", "http://127.0.0.1:%d" % PORT, "--max-prefix-bits", str(cap), cid_of("secret"), check=False)

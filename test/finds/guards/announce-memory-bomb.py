@@ -11,24 +11,25 @@ from kit import *
 CONNECTIONS, CAP = int(os.environ.get("CONNECTIONS", "128")), int(os.environ.get("CAP_MIB", "2048"))
 
 
-def test(cluster):
-    cluster.start(flags=())  # the closed defaults
-    port, key, head = cluster.ports["worker-0"], Key(), link_to(b"any")
-    filler, suffix = varint(480) * 520000, varint(421) + sized(key.raw_id)
+def test():
+    cluster = Cluster()
+    start_closed(cluster, flags=())  # the closed defaults
+    port, key, head = cluster["worker-0"].port, Key(), link_to(b"any")
+    filler, suffix = varint(480) * 520000, varint(421) + lp(key.raw_id)
     body = cbor([head, [http_addr(PORT + 39) + suffix], filler] if CONTROL else [head, [filler + suffix], b""])
     assert len(body) < 1 << 20
-    before, seen, codes = cluster.mib("worker-0"), cluster.watch_memory("worker-0", CAP), {}
+    before, seen, codes = cluster["worker-0"].mib(), watch_memory(cluster["worker-0"], CAP), {}
     began = time.time()
 
     def send():
-        while time.time() < began + 20 and cluster.alive("worker-0"):
+        while time.time() < began + 20 and cluster["worker-0"].running():
             code = call(port, "PUT", "/announce", body, source="127.0.0.9", timeout=30)[0]
             codes[code] = codes.get(code, 0) + 1
 
     threads = [threading.Thread(target=send, daemon=True) for _ in range(CONNECTIONS)]
     for t in threads:
         t.start()
-    until(lambda: not cluster.alive("worker-0"), 20)
+    until(lambda: not cluster["worker-0"].running(), 20)
     took = time.time() - began
     for t in threads:
         t.join()
@@ -42,4 +43,4 @@ def test(cluster):
     )
 
 
-main(test)
+main(test, join_threads=False)

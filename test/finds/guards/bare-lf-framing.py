@@ -14,15 +14,16 @@ INPUTS = [CHUNKED + b"\r\n2\r\n\x01\0\r\n0\r\n\n" + NEXT, CHUNKED + b"\r\n2\r\n\
 CONTROLS = [CHUNKED + b"\r\n2\n\x01\0\r\n0\r\n\r\n" + NEXT, CHUNKED + b"Content-Length: 2\r\n\r\n0\r\n\r\n", POST + b"X: y\rContent-Length: 2\r\n\r\n\x01\0"]
 
 
-def test(cluster):
-    cluster.start()
+def test():
+    cluster = Cluster()
+    start_closed(cluster)
     statuses = []
     for data in CONTROLS if CONTROL else INPUTS:
-        with socket.create_connection(("127.0.0.1", cluster.ports["node-0"]), 5) as s:
+        with socket.create_connection(("127.0.0.1", cluster["node-0"].port), 5) as s:
             s.sendall(data)
             time.sleep(0.3)
             statuses.append([int(code) for code in re.findall(rb"HTTP/1.1 (\d+)", s.recv(65536))])
     return any(codes != [400] for codes in statuses), "the statuses are %s" % statuses
 
 
-main(test)
+main(test, join_threads=False)

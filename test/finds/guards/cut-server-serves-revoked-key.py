@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Shows that a node, spare or front which is cut off from a private index goes on giving its records and layout to a revoked key, and that
 # it calls a new key unknown. With FIRST=1 the index becomes private only after the cut, so the layout may stay public. CONTROL=1 cuts nothing. Needs root.
-from hx import *
+from rig import *
 
 private_namespaces()
 FIRST = os.environ.get("FIRST") == "1"
@@ -13,22 +13,24 @@ def ask(server, path, token):
 
 
 def add(c, name):
-    return next(word for word in c.must("reader", "add", name).split() if word.startswith("hdxr_"))
+    return next(word for word in c.admin("reader", "add", name).text.split() if word.startswith("hdxr_"))
 
 
-def test(c):
-    c.plan().start()
-    spare, front = c.add("node", "spare", ["--cache-mib", "64"]).start(), c.add("front", "front").start()
-    c.must_publish("site", cids("a", 100))
+def test():
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    spare, front = c.add("node", ["--cache-mib", "64"], name="spare").start(), c.add("front", name="front")
+    front.cache = None
+    front.start()
+    c.publish_cids("site", cids("a", 100))
     servers = [c.nodes[0], spare, front]
     old = "" if FIRST else add(c, "old")
     if not FIRST:
-        c.must("reader", "keyless", "refuse")
+        c.admin("reader", "keyless", "refuse")
     wait("every path to answer", lambda: all(ask(s, path, old) == 200 for s in servers for path in REQUESTS))
     for server in [] if CONTROL else servers:
         for other in c.procs:
             c.cut(server, other)
-    c.must("reader", *(["keyless", "refuse"] if FIRST else ["revoke", "old"]))
+    c.admin("reader", *(["keyless", "refuse"] if FIRST else ["revoke", "old"]))
     wrong = ["%s gives its %s" % (s.name, path) for s in servers for path in REQUESTS if ask(s, path, old) == 200 and not (FIRST and path == "layout")]
     new = add(c, "new")
     wrong += [s.name + " calls the new key unknown" for s in servers if ask(s, "lookup", new) == 401]

@@ -21,7 +21,7 @@ from kit import *
 
 MODE, SECONDS = os.environ.get("MODE", "posts"), 12
 CONNECTIONS, EACH = {"posts": (64, 256), "few": (4, 64), "singles": (400, 1), "large": (32, 16)}[MODE]
-POPULAR = multihash(b"popular")
+POPULAR = mh(b"popular")
 POPULAR_KEY = int.from_bytes(hashlib.sha256(b"CR_DOUBLEHASH".ljust(64, b"\0") + POPULAR).digest()[:2], "big")
 
 
@@ -73,31 +73,30 @@ def limit(pids, end):
             time.sleep(lasts)
 
 
-def test(cluster):
+def test():
+    cluster = Cluster()
     cores = sorted(os.sched_getaffinity(0))
-    add = cluster.add
-    cluster.add = lambda role, *args, **more: add(role, *args, **more | ({"wrap": ("taskset", "-c", str(cores[0]))} if role == "node" else {}))
     os.sched_setaffinity(0, cores[1:])
-    cluster.start()
-    cluster.add("front", "front", "--cache-mib", "32")
-    cluster.ready()
-    worker, port, provider = cluster.ports["worker-0"], cluster.ports["front"], Publisher(PORT + 30)
-    cluster.allow(provider.key)
+    start_closed(cluster, node_wrap=("taskset", "-c", str(cores[0])))
+    cluster.add("front", ["--cache-mib", "32"], "front").start()
+    cluster.await_ready()
+    worker, port, provider = cluster["worker-0"].port, cluster["front"].port, RawPublisher(PORT + 30)
+    allow(cluster, provider.key)
     for _ in range(3000 if MODE == "large" else 0):
         provider.advertise([POPULAR])
     for _ in range(8):
-        ad = provider.advertise([multihash(os.urandom(8)) for _ in range(10000)])
+        ad = provider.advertise([mh(os.urandom(8)) for _ in range(10000)])
     provider.announce(worker)
     if not acknowledged(worker, ad, 30) or not until(lambda: json.loads(call(port, "GET", "/hushdex/v1/layout")[1])["keys"] > 70000, 20):
         raise SetupFailed("the content was not ingested")
     end, out = time.time() + SECONDS, multiprocessing.Queue()
     multiprocessing.Process(target=flood, args=(port, end, out)).start()
-    multiprocessing.Process(target=limit, args=([cluster.procs["node-%d" % i].pid for i in range(3)], end)).start()
+    multiprocessing.Process(target=limit, args=([cluster["node-%d" % i].pid for i in range(3)], end)).start()
     usual, popular = lambda: [query(12)], lambda: [query(12, POPULAR_KEY)]
     honest, slowest = together([(port, "127.0.0.%d" % (10 + i), popular if MODE == "large" and i == 7 else usual, 0.1, end) for i in range(8)])
     flooded, flood_slowest = out.get()
     for name in ("front", "node-0"):
-        print(name, [l for l in call(cluster.ports[name], "GET", "/metrics")[1].decode().splitlines() if "refusals_total{" in l and not l.endswith(" 0")])
+        print(name, [l for l in call(cluster[name].port, "GET", "/metrics")[1].decode().splitlines() if "refusals_total{" in l and not l.endswith(" 0")])
     return set(honest) != {200} or flood_slowest > 5, "others' statuses were %s, the slowest in %.2f s; the flood's %s, in %.2f s" % (
         dict(honest),
         slowest,
@@ -106,4 +105,4 @@ def test(cluster):
     )
 
 
-main(test)
+main(test, join_threads=False)

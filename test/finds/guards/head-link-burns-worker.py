@@ -12,28 +12,29 @@ from kit import *
 PROVIDERS = int(os.environ.get("PROVIDERS", "20"))
 
 
-def test(cluster):
+def test():
+    cluster = Cluster()
     cores = sorted(os.sched_getaffinity(0))[:4]
     own, rest = cores[: max(len(cores) // 2, 1)], cores[len(cores) // 2 :]
     os.sched_setaffinity(0, rest)
     wrap = ("taskset", "-c", ",".join(map(str, own)))
-    cluster.start(wrap=wrap)  # closed, but it may fetch from loopback
-    port = cluster.ports["worker-0"]
-    bystander, stranger = Publisher(PORT + 38), Publisher(PORT + 39)
-    named = [Publisher(PORT + 40 + i) for i in range(PROVIDERS)]
+    start_closed(cluster, wrap=wrap)  # closed, but it may fetch from loopback
+    port = cluster["worker-0"].port
+    bystander, stranger = RawPublisher(PORT + 38), RawPublisher(PORT + 39)
+    named = [RawPublisher(PORT + 40 + i) for i in range(PROVIDERS)]
 
     def publish(p):
-        ad, began = p.advertise([multihash(os.urandom(8))]), time.time()
+        ad, began = p.advertise([mh(os.urandom(8))]), time.time()
         code = p.announce(port, source="127.0.0.2")[0]
         done = code == 204 and acknowledged(port, ad, 10 - (time.time() - began), source="127.0.0.2")
         return code, done and time.time() - began < 10, time.time() - began
 
     for p in named + [bystander]:
-        cluster.allow(p.key)
+        allow(cluster, p.key)
         if not publish(p)[1]:
             raise SetupFailed("no acknowledgement before the trigger")
     stranger.blocks["head"] = b'{"head":{"/":"%s"}}' % ((b"b" if CONTROL else b"k") + b"z" * 65000)
-    addrs = [http_addr(stranger.port) + varint(481) + sized(b"p%d" % i) for i in range(32)]
+    addrs = [http_addr(stranger.port) + varint(481) + lp(b"p%d" % i) for i in range(32)]
     codes = []
     threads = [
         threading.Thread(target=lambda p=p: codes.append(call(port, "PUT", "/announce", announce_body(p.key, p.head, addrs), source="127.0.0.9")[0]))
@@ -51,13 +52,12 @@ def test(cluster):
             time.sleep(2)
             results.append(publish(bystander))
             print(label, "announce %s, acknowledged %s, %.2f s" % results[-1], flush=True)
-        print("status:", cluster.admin("status").stdout.decode().split("\n")[0])
+        print("status:", cluster.admin("status", check=False).stdout.split("\n")[0])
         return results
 
     results = watch("first run:", 45)
-    cluster.procs["worker-0"].kill()
-    cluster.procs["worker-0"].wait()
-    cluster.add("ingest", "worker-0", "--allow-private", port=port, wrap=wrap)
+    cluster["worker-0"].kill()
+    cluster["worker-0"].start(wrap=wrap)
     time.sleep(3)
     again = watch("restarted:", 30)
     failed, failed_again = (sum(not r[1] for r in rs) for rs in (results, again))
@@ -68,4 +68,4 @@ def test(cluster):
     )
 
 
-main(test)
+main(test, join_threads=False)

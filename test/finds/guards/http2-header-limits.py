@@ -13,7 +13,7 @@ def frame(kind, flags, stream, payload=b""):
 
 
 def field(name, value):
-    return b"\0" + sized(name) + (sized(value) if len(value) < 127 else b"\x7f" + varint(len(value) - 127) + value)
+    return b"\0" + lp(name) + (lp(value) if len(value) < 127 else b"\x7f" + varint(len(value) - 127) + value)
 
 
 def exchange(port, data, seconds):
@@ -38,14 +38,15 @@ def exchange(port, data, seconds):
     return frames, closed
 
 
-def test(cluster):
-    cluster.start()
-    cert, key = os.path.join(cluster.dir, "cert.pem"), os.path.join(cluster.dir, "key.pem")
+def test():
+    cluster = Cluster()
+    start_closed(cluster)
+    cert, key = os.path.join(cluster.root, "cert.pem"), os.path.join(cluster.root, "key.pem")
     subprocess.run(
         ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", key, "-out", cert, "-subj", "/CN=index"], check=True, capture_output=True
     )
-    cluster.add("front", "front", "--cache-mib", "16", "--tls-cert", cert, "--tls-key", key)
-    port = cluster.ports["front"]
+    cluster.add("front", ["--cache-mib", "16", "--tls-cert", cert, "--tls-key", key], "front").start()
+    port = cluster["front"].port
     if not until(lambda: call(port, "GET", "/health")[0] == 400, 20):
         raise SetupFailed("the front does not listen")
     get = b"\x82\x87" + field(b":path", b"/health")
@@ -61,4 +62,4 @@ def test(cluster):
     )
 
 
-main(test)
+main(test, join_threads=False)

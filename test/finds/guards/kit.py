@@ -1,29 +1,20 @@
-"""Shared by the scripts here: a cluster of real processes, a mock publisher, and small encoders."""
+"""Fixtures of the scripts on guards: a closed cluster, requests from any loopback address, and a publisher of any bytes."""
 
-import http.client
-import http.server
-import json
-import os
-import shutil
 import struct  # noqa: F401 (scripts take it from here)
-import subprocess
-import tempfile
-import threading
-import time
 
-from keys import Key, lp as sized, mh as multihash, varint  # noqa: F401 (scripts take these from here)
-from processes import server_args, spawn
-from blocks import *
-from script import *
+from rig import *
 
 
-def main(test):
-    """test(cluster) returns (the bug shows, verdict)."""
-    cluster = Cluster()
-    os._exit(conclude(lambda: test(cluster), cluster.close))  # a flood's threads may never end
-
-
-def call(port, method, path, body=None, headers=None, source="127.0.0.1", timeout=10, host="127.0.0.1"):
+def call(
+    port: int,
+    method: str,
+    path: str,
+    body: bytes | None = None,
+    headers: dict[str, str] | None = None,
+    source: str = "127.0.0.1",
+    timeout: float = 10,
+    host: str = "127.0.0.1",
+) -> tuple[int, bytes]:
     """Returns (status, body). The status is 0 if there was no answer."""
     c = http.client.HTTPConnection(host, port, timeout=timeout, source_address=(source, 0))
     try:
@@ -36,93 +27,44 @@ def call(port, method, path, body=None, headers=None, source="127.0.0.1", timeou
         c.close()
 
 
-class Cluster:
-    """Three catalog members, three nodes and some workers, each a process. It takes 40 ports."""
+def start_closed(
+    c: Cluster, workers: int = 1, flags: Sequence[str] = ("--allow-private",), wrap: Sequence[str] = (), node_wrap: Sequence[str] = (), cache: int = 32
+) -> None:
+    """Starts a cluster that takes only allowed providers. Its names count from 0. wrap is a command that runs each worker."""
+    c.plan(nodes=0, members=0, workers=0, cache=cache, patience=60)
+    c.members = [c.add("catalog", ["--nodes", "3", "--format", "compact"], "catalog-%d" % i) for i in range(3)]
+    c.start()
+    c.nodes = [c.add("node", ["--zone", "abc"[i]], "node-%d" % i).start(wrap=node_wrap) for i in range(3)]
+    c.workers = [c.add("ingest", flags, "worker-%d" % i).start(wrap=wrap) for i in range(workers)]
+    c.await_ready()
 
-    def __init__(self):
-        self.dir = tempfile.mkdtemp(prefix="hushdex-")
-        self.procs, self.ports, self.next = {}, {}, PORT + 6
-        self.catalog = ",".join("127.0.0.1:%d" % (PORT + i) for i in (1, 3, 5))
-        self.credentials = os.path.join(self.dir, "credentials")
 
-    def spawn(self, name, argv, env=None):
-        self.procs[name] = spawn(argv, os.path.join(self.dir, name + ".log"), env=env)
-        return self.procs[name]
+def allow(c: Cluster, *keys: Key) -> None:
+    c.admin("provider", "allow", *(key.id for key in keys))
 
-    def add(self, role, name, *flags, port=None, wrap=(), env=None):
-        if port is None:
-            port, self.next = self.next, self.next + 2
-        self.ports[name] = port
-        args = server_args(role, name, os.path.join(self.dir, name), self.credentials, self.catalog, port)
-        return self.spawn(name, [*wrap, HUSHDEX, *args, *flags], env)
 
-    def start(self, workers=1, flags=("--allow-private",), wrap=(), format="compact", env=None):
-        subprocess.run([HUSHDEX, "credentials", "--dir", self.credentials], check=True, capture_output=True)
-        for i in range(3):
-            self.add("catalog", "catalog-%d" % i, "--nodes", "3", "--format", format, port=PORT + 2 * i)
-        for i in range(3):
-            self.add("node", "node-%d" % i, "--zone", "abc"[i], "--cache-mib", "32")
-        for i in range(workers):
-            self.add("ingest", "worker-%d" % i, *flags, wrap=wrap, env=env)
-        self.ready()
+def watch_memory(p: Process, cap_mib: int) -> dict[str, int]:
+    """Kills a process whose resident memory passes a cap, as a container's limit would."""
+    seen, process = {"peak": 0, "killed": False}, p.child
 
-    def ready(self):
-        for name, port in self.ports.items():
-            if not until(lambda: call(port, "GET", "/ready")[0] == 200, 40):
-                raise SetupFailed(name + " is not ready: " + self.log(name)[-400:])
+    def watch() -> None:
+        while process.poll() is None:
+            seen["peak"] = max(seen["peak"], p.mib())
+            if seen["peak"] > cap_mib:
+                seen["killed"] = True
+                process.kill()
+                return
+            time.sleep(0.02)
 
-    def admin(self, *args, timeout=60):
-        return subprocess.run([HUSHDEX, *args, "--catalog", self.catalog, "--credentials", self.credentials], capture_output=True, timeout=timeout)
-
-    def allow(self, *keys):
-        r = self.admin("provider", "allow", *(key.id for key in keys))
-        if r.returncode:
-            raise SetupFailed(r.stderr)
-
-    def log(self, name):
-        with open(os.path.join(self.dir, name + ".log"), errors="replace") as f:
-            return f.read()
-
-    def alive(self, name):
-        return self.procs[name].poll() is None
-
-    def mib(self, name, field="VmHWM"):
-        try:
-            with open("/proc/%d/status" % self.procs[name].pid) as f:
-                return next(int(l.split()[1]) >> 10 for l in f if l.startswith(field))
-        except (OSError, StopIteration):
-            return 0
-
-    def watch_memory(self, name, cap_mib):
-        """Kills a process whose resident memory passes a cap, as a container's limit would."""
-        seen, process = {"peak": 0, "killed": False}, self.procs[name]
-
-        def watch():
-            while process.poll() is None:
-                seen["peak"] = max(seen["peak"], self.mib(name))
-                if seen["peak"] > cap_mib:
-                    seen["killed"] = True
-                    process.kill()
-                    return
-                time.sleep(0.02)
-
-        threading.Thread(target=watch, daemon=True).start()
-        return seen
-
-    def close(self):
-        for p in self.procs.values():
-            if p.poll() is None:
-                p.kill()
-        for p in self.procs.values():
-            p.wait()
-        shutil.rmtree(self.dir, ignore_errors=True)
+    threading.Thread(target=watch, daemon=True).start()
+    return seen
 
 
 def announce_body(key, head, addrs):
     return cbor([head, [with_peer(a, key) for a in addrs], b""])
 
 
-class Publisher:
+class RawPublisher:
     """Serves one signed chain. hook(handler, name) may answer a request itself, and then returns True."""
 
     def __init__(self, port, key=None, host="127.0.0.1"):

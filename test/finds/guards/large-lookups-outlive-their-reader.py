@@ -24,19 +24,20 @@ def message(first):
     return b"\x82\xfe" + struct.pack(">H", len(m)) + b"\0\0\0\0" + m
 
 
-def test(cluster):
-    cluster.start()
-    worker, port, provider = cluster.ports["worker-0"], cluster.ports["node-0"], Publisher(PORT + 30)
-    cluster.allow(provider.key)
+def test():
+    cluster = Cluster()
+    start_closed(cluster)
+    worker, port, provider = cluster["worker-0"].port, cluster["node-0"].port, RawPublisher(PORT + 30)
+    allow(cluster, provider.key)
     for _ in range(8):
-        ad = provider.advertise([multihash(os.urandom(8)) for _ in range(10000)])
+        ad = provider.advertise([mh(os.urandom(8)) for _ in range(10000)])
     provider.announce(worker)
     sized_up = lambda: json.loads(call(port, "GET", "/hushdex/v1/layout")[1])["keys"] > 70000
     if not acknowledged(worker, ad, 30) or not until(sized_up, 20):
         raise SetupFailed("the content was not ingested")
     requests = b"".join(message(1024 * i) for i in range(8))
-    before, seen, began = cluster.mib("node-0"), cluster.watch_memory("node-0", CAP), time.time()
-    over = lambda: time.time() > began + SECONDS or not cluster.alive("node-0")
+    before, seen, began = cluster["node-0"].mib(), watch_memory(cluster["node-0"], CAP), time.time()
+    over = lambda: time.time() > began + SECONDS or not cluster["node-0"].running()
 
     def reader():
         while not over():
@@ -55,7 +56,7 @@ def test(cluster):
     def gauges():
         text = call(port, "GET", "/metrics")[1].decode()
         found = dict(re.findall(r"^hushdex_(lookups_open|lookups_held_bytes|reader_connections) (\S+)", text, re.M))
-        print("%3.0f s: %d MiB," % (time.time() - began, cluster.mib("node-0", "VmRSS")), {k: int(float(v)) for k, v in found.items()}, flush=True)
+        print("%3.0f s: %d MiB," % (time.time() - began, cluster["node-0"].mib("VmRSS")), {k: int(float(v)) for k, v in found.items()}, flush=True)
         return float(found.get("lookups_open", 0))
 
     threads = [threading.Thread(target=reader, daemon=True) for _ in range(32)]
@@ -67,7 +68,7 @@ def test(cluster):
     for t in threads:
         t.join()
     left = 0
-    if cluster.alive("node-0"):
+    if cluster["node-0"].running():
         time.sleep(15)
         left = gauges()
     return seen["killed"] or left > 100000, "the node went from %d to %d MiB in %.0f s, and %s" % (
@@ -78,4 +79,4 @@ def test(cluster):
     )
 
 
-main(test)
+main(test, join_threads=False)

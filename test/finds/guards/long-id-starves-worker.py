@@ -33,16 +33,17 @@ def flood(port, until_time, answered):
                 waiting.unregister(key.fileobj)
 
 
-def test(cluster):
+def test():
+    cluster = Cluster()
     cores = sorted(os.sched_getaffinity(0))[:4]
     own, rest = cores[: max(len(cores) // 2, 1)], cores[len(cores) // 2 :]
     os.sched_setaffinity(0, rest)
-    cluster.start(wrap=("taskset", "-c", ",".join(map(str, own))))
-    port, honest = cluster.ports["worker-0"], Publisher(PORT + 30)
-    cluster.allow(honest.key)
+    start_closed(cluster, wrap=("taskset", "-c", ",".join(map(str, own))))
+    port, honest = cluster["worker-0"].port, RawPublisher(PORT + 30)
+    allow(cluster, honest.key)
 
     def one():
-        ad, began = honest.advertise([multihash(os.urandom(8))]), time.time()
+        ad, began = honest.advertise([mh(os.urandom(8))]), time.time()
         code = honest.announce(port, source="127.0.0.2")[0]
         done = code == 204 and acknowledged(port, ad, 10 - (time.time() - began), source="127.0.0.2")
         return code, done and time.time() - began < 10, time.time() - began
@@ -59,7 +60,7 @@ def test(cluster):
             results.append(one())
             print("announce %s, acknowledged %s, %.2f s" % results[-1], flush=True)
             time.sleep(1)
-        print("status:", cluster.admin("status").stdout.decode().split("\n")[0])
+        print("status:", cluster.admin("status", check=False).stdout.split("\n")[0])
     finally:
         flooder.kill()
     failed = sum(not r[1] for r in results)
@@ -71,4 +72,4 @@ def test(cluster):
     )
 
 
-main(test)
+main(test, join_threads=False)

@@ -3,7 +3,7 @@
 # a light reader with 1,024 lookups in a request, or elsewhere, where it asks another node with 16. CONTROL=1 leaves the flood out.
 import threading
 
-from hx import *
+from rig import *
 
 BATCHES = os.environ.get("MODE", "batches") == "batches"
 CAP = 100
@@ -19,10 +19,10 @@ def ask(node, source, lookups):
     return response.status
 
 
-def test(c):
-    c.plan().start()
-    c.must_publish("site", cids("a", 100))
-    c.must("reader", "keyless", "allow", "--cap", str(CAP))
+def test():
+    c = Cluster().plan(cache=64, patience=90).start().await_healthy()
+    c.publish_cids("site", cids("a", 100))
+    c.admin("reader", "keyless", "allow", "--cap", str(CAP))
     done = threading.Event()
 
     def flood():
@@ -30,7 +30,7 @@ def test(c):
             ask(c.nodes[0 if BATCHES else 1], "127.0.0.2", 1024 if BATCHES else 16)
 
     def answered():
-        keyless = json.loads(c.must("reader", "list", "--json"))["keyless"]
+        keyless = json.loads(c.admin("reader", "list", "--json").text)["keyless"]
         return keyless["lookups"] - keyless["refused_over_cap"], time.time()
 
     threading.Thread(target=flood, daemon=True).start()
@@ -40,7 +40,11 @@ def test(c):
     after, ended = answered()
     done.set()
     refused, rate = len(statuses) - statuses.count(200), (after - before) / (ended - began)
-    return refused > 0 or rate > 2 * CAP, "%d of a light reader's 60 lookups were refused, and all readers had %d a second under a cap of %d" % (refused, rate, CAP)
+    return refused > 0 or rate > 2 * CAP, "%d of a light reader's 60 lookups were refused, and all readers had %d a second under a cap of %d" % (
+        refused,
+        rate,
+        CAP,
+    )
 
 
 main(test)

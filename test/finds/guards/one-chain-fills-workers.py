@@ -12,13 +12,14 @@ from kit import *
 CAP = int(os.environ.get("CAP_MIB", "2048"))
 
 
-def test(cluster):
-    cluster.start(workers=2)
-    p = Publisher(PORT + 30)
-    cluster.allow(p.key)
-    seen = [cluster.watch_memory("worker-%d" % i, CAP) for i in range(2)]
+def test():
+    cluster = Cluster()
+    start_closed(cluster, workers=2)
+    p = RawPublisher(PORT + 30)
+    allow(cluster, p.key)
+    seen = [watch_memory(cluster["worker-%d" % i], CAP) for i in range(2)]
     for _ in range(40):  # which widen the window
-        p.advertise([multihash(os.urandom(8))])
+        p.advertise([mh(os.urandom(8))])
     hanging = set()
     for _ in range(64):
         chunk = link_to(os.urandom(8))
@@ -36,9 +37,9 @@ def test(cluster):
         return True
 
     p.hook = hook
-    addrs = [http_addr(p.port) + varint(481) + sized(b"p%d" % i) for i in range(2 if CONTROL else 32)]
+    addrs = [http_addr(p.port) + varint(481) + lp(b"p%d" % i) for i in range(2 if CONTROL else 32)]
     began = time.time()
-    if p.announce(cluster.ports["worker-0"], addrs)[0] != 204:
+    if p.announce(cluster["worker-0"].port, addrs)[0] != 204:
         raise SetupFailed("the announce was refused")
     until(lambda: all(s["killed"] for s in seen), 45)
     killed = sum(s["killed"] for s in seen)
@@ -49,4 +50,4 @@ def test(cluster):
     )
 
 
-main(test)
+main(test, join_threads=False)

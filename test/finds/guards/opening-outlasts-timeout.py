@@ -28,14 +28,15 @@ func main() {
 """
 
 
-def test(cluster):
-    reader = os.path.join(cluster.dir, "reader")
+def test():
+    cluster = Cluster()
+    reader = os.path.join(cluster.root, "reader")
     with open(reader + ".go", "w") as f:
         f.write(READER)
     subprocess.run(["go", "build", "-o", reader, reader + ".go"], cwd=os.environ["SRC"], check=True)
-    cluster.start()
-    worker, p, popular = cluster.ports["worker-0"], Publisher(PORT + 30), multihash(b"popular")
-    cluster.allow(p.key)
+    start_closed(cluster)
+    worker, p, popular = cluster["worker-0"].port, RawPublisher(PORT + 30), mh(b"popular")
+    allow(cluster, p.key)
     entries = p.put(cbor({"Entries": [popular]}))
     for _ in range(8000):
         p.head = p.put(cbor(p.fields(entries, os.urandom(8))))
@@ -45,7 +46,7 @@ def test(cluster):
         raise SetupFailed("the content was not ingested")
 
     def read(busy, every):
-        argv = [reader, "http://127.0.0.1:%d" % cluster.ports["node-0"], popular.hex(), busy, str(every)]
+        argv = [reader, "http://127.0.0.1:%d" % cluster["node-0"].port, popular.hex(), busy, str(every)]
         lines = subprocess.run(argv, env=os.environ | {"GOMAXPROCS": "2"}, capture_output=True, text=True, check=True).stdout.splitlines()
         print("%s busy, all contexts %s: %s" % (busy, every, lines), flush=True)
         return [float(line.split()[0]) for line in lines]
@@ -55,4 +56,4 @@ def test(cluster):
     return max(took) > 2, "with a Timeout of 1 s, lookups took %s s" % took
 
 
-main(test)
+main(test, join_threads=False)

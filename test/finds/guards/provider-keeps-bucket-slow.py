@@ -21,18 +21,16 @@ def bucket(h):
     return int.from_bytes(hashlib.sha256(b"CR_DOUBLEHASH".ljust(64, b"\0") + h).digest()[:2], "big") >> 16 - BITS
 
 
-def test(cluster):
-    cores, add = sorted(os.sched_getaffinity(0)), cluster.add
-    cluster.add = lambda role, name, *flags, **more: (
-        add(role, name, *flags[:-1], "1", wrap=("taskset", "-c", str(cores[0]))) if role == "node" else add(role, name, *flags, **more)
-    )
+def test():
+    cluster = Cluster()
+    cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[1:])
-    cluster.start()
-    worker, honest, others = cluster.ports["worker-0"], Publisher(PORT + 30), [Publisher(PORT + 31 + i) for i in range(PROVIDERS)]
-    cluster.allow(honest.key, *(p.key for p in others))
+    start_closed(cluster, node_wrap=("taskset", "-c", str(cores[0])), cache=1)
+    worker, honest, others = cluster["worker-0"].port, RawPublisher(PORT + 30), [RawPublisher(PORT + 31 + i) for i in range(PROVIDERS)]
+    allow(cluster, honest.key, *(p.key for p in others))
     for _ in range(6):
-        honest.advertise([multihash(os.urandom(8)) for _ in range(10000)])
-    near = [h for h in (multihash(b"%d" % i) for i in range(200_000)) if bucket(h) == 0][:16]
+        honest.advertise([mh(os.urandom(8)) for _ in range(10000)])
+    near = [h for h in (mh(b"%d" % i) for i in range(200_000)) if bucket(h) == 0][:16]
     honest.advertise(near[:1])
     for p in [honest, *others]:
         for _ in range(0 if p is honest else 2400):
@@ -44,7 +42,7 @@ def test(cluster):
     end, results = time.time() + SECONDS, []
 
     def read(i):
-        c = http.client.HTTPConnection("127.0.0.1", cluster.ports["node-%d" % (i % 3)], timeout=10, source_address=("127.0.0.%d" % (10 + i), 0))
+        c = http.client.HTTPConnection("127.0.0.1", cluster["node-%d" % (i % 3)].port, timeout=10, source_address=("127.0.0.%d" % (10 + i), 0))
         while time.time() < end:
             began = time.time()
             c.request("POST", "/hushdex/v1/lookup", b"\x02\0\x01" + bytes([BITS, 0, 0]))
@@ -67,4 +65,4 @@ def test(cluster):
     return set(statuses) != {200} or slow > 1, "statuses %s; half within %.3f s, nine in ten within %.3f s" % (dict(statuses), usual, slow)
 
 
-main(test)
+main(test, join_threads=False)

@@ -26,13 +26,14 @@ def search(count):
     return cbor({"Entries": found})
 
 
-def test(cluster):
+def test():
+    cluster = Cluster()
     with ProcessPoolExecutor(4) as pool:
         chunks = list(pool.map(search, [10000] * (TOTAL // 10000)))
-    cluster.start()
-    worker, honest, others = cluster.ports["worker-0"], Publisher(PORT + 30), [Publisher(PORT + 31 + i) for i in range(PROVIDERS)]
-    cluster.allow(honest.key, *(p.key for p in others))
-    hashes = [multihash(b"%d" % i) for i in range(128)]
+    start_closed(cluster)
+    worker, honest, others = cluster["worker-0"].port, RawPublisher(PORT + 30), [RawPublisher(PORT + 31 + i) for i in range(PROVIDERS)]
+    allow(cluster, honest.key, *(p.key for p in others))
+    hashes = [mh(b"%d" % i) for i in range(128)]
     honest.advertise(hashes)
     for i, chunk in enumerate(chunks):
         p = others[i % PROVIDERS]
@@ -43,8 +44,8 @@ def test(cluster):
     if not ad_status(worker, honest.head)["Indexed"]:
         raise SetupFailed("the honest content was not ingested")
     time.sleep(1)
-    url, cids = "http://127.0.0.1:%d" % cluster.ports["node-0"], "".join("%s\n" % Cid(b"\x01\x55" + h) for h in hashes)
-    print("keys:", json.loads(call(cluster.ports["node-0"], "GET", "/hushdex/v1/layout")[1])["keys"], [ad_status(worker, p.head) for p in others[:1]])
+    url, cids = "http://127.0.0.1:%d" % cluster["node-0"].port, "".join("%s\n" % Cid(b"\x01\x55" + h) for h in hashes)
+    print("keys:", json.loads(call(cluster["node-0"].port, "GET", "/hushdex/v1/layout")[1])["keys"], [ad_status(worker, p.head) for p in others[:1]])
     lines = subprocess.run([HUSHDEX, "find", "--index", url, "--json"], input=cids, capture_output=True, text=True, timeout=30).stdout.splitlines()
     errors = [line["error"] for line in map(json.loads, lines) if "error" in line]
     if len(lines) != len(hashes):
@@ -52,4 +53,4 @@ def test(cluster):
     return bool(errors), "%d of %d lookups of honest content failed: %s" % (len(errors), len(hashes), set(errors) or "")
 
 
-main(test)
+main(test, join_threads=False)

@@ -5,11 +5,11 @@ Q publishes for P. P signs its advertisement, and also the entry of its extended
 for E. The operator runs `provider allow-publisher E P`. Only the chains of E and P are rewound, so the advertisement, which is
 its chain's newest, stays rejected. CONTROL=1: P is its own publisher."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, q, e = Cluster(), Chain(), Key()
+    c, q, e = Cluster().up(), Chain(), Key()
     p, hs = q.key if CONTROL else Key(), hashes("c", 20)
     if not CONTROL:
         c.admin("provider", "allow-publisher", p.id, q.id)
@@ -20,7 +20,7 @@ def test():
     ad = q.ad(b"c", hs, provider=p.id, signer=p, extended=[(p, [], b""), (SignedByP, ["/dns4/e.example/tcp/1"], b"")])
     s = c.serve(q)
     c.announce(s)
-    c.wait(ad, "rejected")
+    c.await_state(ad, "rejected")
     c.admin("provider", "allow-publisher", e.id, p.id)
     c.announce(s)
     until(lambda: c.state(ad) == "acknowledged", 15)

@@ -5,11 +5,11 @@ The provider withdraws and advertises the same 100 ordinary hashes over and over
 the count of the fullest 256th of the key space. After some thousands of times the addition waits for good, and the content is absent.
 CONTROL=1: as many advertisements, with fresh hashes each time."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p = Cluster(), Chain()
+    c, p = Cluster().up(), Chain()
     s, hs = c.serve(p), hashes("site", 100)
     link, times = p.chunks(hs), 0
     while times < 36000:
@@ -25,12 +25,12 @@ def test():
         def stopped():
             return c.chain_status(p).get("State") == "waiting" and "quota" in c.chain_status(p).get("Reason", "")
 
-        need(lambda: c.state(p.head) == "acknowledged" or stopped(), 120, "ingestion")
+        wait("ingestion", lambda: c.state(p.head) == "acknowledged" or stopped(), 120, 0.05)
         if stopped():
             print(c.chain_status(p)["Reason"])
             return True, "within %d republishings of 100 hashes the chain waits at the crowding quota; the provider has %s live contexts" % (
                 times,
-                c.get("/providers/" + p.id).get("Contexts"),
+                c.worker_json("/providers/" + p.id).get("Contexts"),
             )
     return False, "%d republishings were acknowledged" % times
 

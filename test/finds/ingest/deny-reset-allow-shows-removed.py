@@ -6,11 +6,11 @@ read again at once, rejects everything, and so ends its guard. 135 s later, once
 The chain is applied from its start with no guard. While Q is slow to serve "kept", the removed hashes are in answers.
 CONTROL=1: the reset comes after the allow."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, q, p = Cluster(), Chain(), Key()
+    c, q, p = Cluster().up(), Chain(), Key()
     s, gone = c.serve(q), hashes("gone", 20)
     c.admin("provider", "allow-publisher", p.id, q.id)
     q.ad(b"first", hashes("first", 5), provider=p.id)
@@ -21,7 +21,7 @@ def test():
     c.admin("provider", "deny", p.id)
     if not CONTROL:
         c.admin("provider", "reset", p.id)
-        c.wait(removal, "hidden")
+        c.await_state(removal, "hidden")
     time.sleep(135)
     slow = str(q.entries_of[kept])
     s.hook = lambda name, h: name == slow and h.answer(503)
@@ -31,7 +31,7 @@ def test():
     back = until(lambda: c.found(gone, p.id), 10)
     s.hook = None
     c.announce(s)
-    c.wait(removal)
+    c.await_state(removal)
     return back, "while the chain was read again, %d of 20 hashes whose removal had been acknowledged were found; at its end %d" % (back, c.found(gone, p.id))
 
 

@@ -5,11 +5,11 @@ The HAMT has 101 nodes, so two windows would do. The worker reads 64 nodes as on
 429 with a pause of over 10 s. In every window it fetches the same first nodes again.
 CONTROL=1: the same hashes in a list of 101 chunks, under the same limit."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p = Cluster(), Chain()
+    c, p = Cluster().up(), Chain()
     s, hs, lock = c.serve(p), hashes("h", 303), threading.Lock()
 
     def node(keys, children=()):

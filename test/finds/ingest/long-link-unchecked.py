@@ -7,7 +7,7 @@ MODE=swell: 30 publishers each have a PreviousID of 1 MB. It is stored as the ch
   then take a worker past 1 GiB. An open index admits 10,000 publishers.
 CONTROL=1: the links have 200 bytes, also past the limit. The chain waits, names the limit and is freed by the removal."""
 
-from ipni import *
+from rig import *
 
 
 def inline(size):
@@ -38,13 +38,13 @@ def swell(c):
         p.head = inline(1000000)
         p.ad(b"c", hashes("h", 1))
         c.announce(c.serve(p))
-        c.wait(p.head, "waiting")
+        c.await_state(p.head, "waiting")
     sizes = []
-    readers = [threading.Thread(target=lambda: sizes.append(len(request(c.info["ingest"][0] + "/sync/status", timeout=60)[1]))) for _ in range(16)]
+    readers = [threading.Thread(target=lambda: sizes.append(len(request(c.ingest_urls[0] + "/sync/status", timeout=60)[1]))) for _ in range(16)]
     [r.start() for r in readers]
     [r.join() for r in readers]
-    peak = [int(l.split()[1]) >> 10 for l in open("/proc/%d/status" % c.procs["ingest-1"]["pid"]) if l.startswith("VmHWM")][0]
+    peak = [int(l.split()[1]) >> 10 for l in open("/proc/%d/status" % c["ingest-1"].pid) if l.startswith("VmHWM")][0]
     return max(sizes) > 1 << 20, "/sync/status has %d bytes for 30 publishers, and the worker's peak memory is %d MiB" % (max(sizes), peak)
 
 
-main(lambda: (swell if os.environ.get("MODE") == "swell" else hang)(Cluster()))
+main(lambda: (swell if os.environ.get("MODE") == "swell" else hang)(Cluster().up()))

@@ -8,11 +8,11 @@ MODE=first (default): the stranger announces before the provider's first announc
 MODE=blip: the provider is already followed, and its server is down for some seconds after it made an advertisement.
 CONTROL=1: the stranger's wrong answer is 1 MiB, so it is seen to be corrupt, and all content arrives."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, blip = Cluster(), Chain(), os.environ.get("MODE") == "blip"
+    c, p, blip = Cluster().up(), Chain(), os.environ.get("MODE") == "blip"
     real, stranger = c.serve(p), c.serve(p)
     if blip:
         p.ad(b"old", hashes("old", 10))
@@ -31,8 +31,8 @@ def test():
         real.start()
     p.ad(b"later", hashes("later", 10))
     c.announce(real)
-    c.wait(p.head, seconds=90)
-    print(c.status(ads[0]))
+    c.await_state(p.head, seconds=90)
+    print(c.ad_status(ads[0]))
     found, states = c.found(hs, p.id), [c.state(a) for a in ads]
     return found < len(hs), "the provider's newest advertisement is acknowledged; its three before are %s, and %d of their %d hashes are found" % (
         states,

@@ -8,11 +8,11 @@ MODE=mirror: the publisher answers 404 for the entries of 2, which is skipped. 4
   lags at 2 and has its entries, announces. No replay is needed. The mirror's catching up cures nothing.
 CONTROL=1: the publisher loses nothing, and the same old head is ignored."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, mirror = Cluster(), Chain(), os.environ.get("MODE") == "mirror"
+    c, p, mirror = Cluster().up(), Chain(), os.environ.get("MODE") == "mirror"
     s, hs = c.serve(p), hashes("c", 20)
     p.ad(b"c", hs)
     c.publish(s)

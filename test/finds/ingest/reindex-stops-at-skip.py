@@ -6,11 +6,11 @@ MODE=skip: one `provider skip`). A seventh is acknowledged. Then the manual's re
 The skip is kept, and the new walk ends at it. `catalog open` succeeds, the chain is idle, and the first five read as
 "nobody has it", although the publisher serves them. CONTROL=1: nothing is missing or skipped."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, by_hand = Cluster(), Chain(), os.environ.get("MODE") == "skip"
+    c, p, by_hand = Cluster().up(), Chain(), os.environ.get("MODE") == "skip"
     s, hs = c.serve(p), hashes("early", 500)
     early = [p.ad(b"ctx%d" % i, hs[i * 100 :][:100]) for i in range(5)]
     c.publish(s)
@@ -23,13 +23,13 @@ def test():
     p.ad(b"late", late)
     c.announce(s)
     if by_hand and not CONTROL:
-        c.wait(sixth, "waiting")
+        c.await_state(sixth, "waiting")
         c.admin("provider", "skip", p.id)
-    c.wait(p.head)
+    c.await_state(p.head)
     if c.found(hs + late, p.id) != 600:
         raise SetupFailed("not all is found before the restore")
     c.restore_reindex()
-    c.open()
+    c.open(60, 0.05, check=True)
     c.announce(s)
     time.sleep(3)
     found = c.found(hs, p.id)

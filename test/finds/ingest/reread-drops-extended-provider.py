@@ -6,11 +6,11 @@ are missing and it is skipped (`skip-missing`), so E stays. The chain has also r
 1 is acknowledged again, 2 is skipped again, and E is in no answer.
 CONTROL=1: advertisement 2 has no list."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, e = Cluster(), Chain(), Key()
+    c, p, e = Cluster().up(), Chain(), Key()
     s, hs = c.serve(p), hashes("c", 20)
     listing = [(p.key, ["/dns4/a.example/tcp/1"], b""), (e, ["/dns4/e.example/tcp/1"], HTTP)]
     c.admin("provider", "skip-missing", p.id)
@@ -24,7 +24,7 @@ def test():
     if c.found(hs, e.id) != 20:
         raise SetupFailed("E is not listed")
     c.reset(p.id)
-    c.wait(p.head)
+    c.await_state(p.head)
     listed = c.found(hs, e.id)
     return listed < 20, "read again: advertisement 1 is %s, 2 is %s, and E is listed for %d of 20 hashes" % (c.state(first), c.state(second), listed)
 

@@ -7,11 +7,11 @@ The chains are read again side by side, and OLD's is longer, so it ends last. It
 new content, whose advertisement stays `acknowledged`, and its old address replaces the new one in every answer.
 MODE=reindex (default) or MODE=reset. CONTROL=1: the same chains and the same order, but the new chain is the longer."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, new, old = Cluster(), Chain(), Chain()
+    c, new, old = Cluster().up(), Chain(), Chain()
     OLD, NEW = ["/dns4/old.example/tcp/1"], ["/dns4/new.example/tcp/1"]
     c.admin("provider", "allow-publisher", new.id, old.id)
 
@@ -33,20 +33,20 @@ def test():
     c.publish(c.serve(new))
 
     def look():
-        return c.found(site, new.id), c.find(other)[0][0]["addrs"], c.state(ad)
+        return c.found(site, new.id), c.records(other)[0][0]["addrs"], c.state(ad)
 
     if look() != (50, NEW, "acknowledged"):
         raise SetupFailed(str(look()))
 
     def settle():
-        c.wait(old.head)
-        c.wait(new.head)
+        c.await_state(old.head)
+        c.await_state(new.head)
 
     if os.environ.get("MODE") == "reset":
         c.reset(new.id)
     else:
         c.restore_reindex()
-        c.open()
+        c.open(60, 0.05, check=True)
     settle()
     found, addrs, state = look()
     if found < 50:

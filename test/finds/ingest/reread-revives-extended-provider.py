@@ -6,11 +6,11 @@ advertisement and goes on from the one before: a fork, which undoes nothing, so 
 (MODE=reindex: `restore --reindex`) E is in every answer again. A context removed on the same branch stays out, as promised.
 CONTROL=1: no fork."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, e = Cluster(), Chain(), Key()
+    c, p, e = Cluster().up(), Chain(), Key()
     s, hs, gone = c.serve(p), hashes("kept", 20), hashes("removed", 20)
     listing = [(p.key, ["/dns4/a.example/tcp/1"], b""), (e, ["/dns4/e.example/tcp/1"], HTTP)]
     p.ad(b"kept", hs)
@@ -30,10 +30,10 @@ def test():
         raise SetupFailed("not taken back")
     if os.environ.get("MODE") == "reindex":
         c.restore_reindex()
-        c.open()
+        c.open(60, 0.05, check=True)
     else:
         c.reset(p.id)
-    c.wait(p.head)
+    c.await_state(p.head)
     back = c.found(hs, e.id)
     return back, "read again: the withdrawn extended provider is listed for %d of 20 hashes; %d of the removed context's 20 are found" % (
         back,

@@ -6,11 +6,11 @@ another address serves an old signed head (a lagging copy, or anyone's replay). 
 true head then stops at B's advertisement, which is still applied, so A's advertisements in between are never read again.
 CONTROL=1: nobody serves the old head."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, q, a, b = Cluster(), Chain(), Key(), Key()
+    c, q, a, b = Cluster().up(), Chain(), Key(), Key()
     for provider in a, b:
         c.admin("provider", "allow-publisher", provider.id, q.id)
     s, copy, hs = c.serve(q), c.serve(q), hashes("a", 100)
@@ -23,7 +23,7 @@ def test():
     await_end = c.begin_reset(a.id)
     if not CONTROL:
         c.announce(copy, first)
-        c.wait(first)
+        c.await_state(first)
     time.sleep(2)
     copy.stop()
     s.start()

@@ -7,11 +7,11 @@ The operator then runs `provider deny A` and `provider allow A`, with one advert
 That rewinds SHARED, whose walk takes the removal for new. No order names B.
 CONTROL=1: 100 advertisements instead of 10,100, so the row is still there."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, shared, b, a = Cluster(), Chain(), Chain(), Key()
+    c, shared, b, a = Cluster().up(), Chain(), Chain(), Key()
     began = time.time()
     OLD, NEW = ["/dns4/old.example/tcp/1"], ["/dns4/new.example/tcp/1"]
     for provider in a.id, b.id:
@@ -35,7 +35,7 @@ def test():
     for i in range(100 if CONTROL else 10100):
         for_a("a%d" % i)
     c.announce(s)
-    c.wait(shared.head, seconds=150)
+    c.await_state(shared.head, seconds=150)
     for round in range(0 if CONTROL else 200):  # a sweep follows enough new rows, and goes faster beside them
         if c.state(removal) == "unknown" or time.time() > began + 240:
             break
@@ -46,7 +46,7 @@ def test():
     print("the old removal is", c.state(removal))
 
     def look():
-        return c.found(site, b.id), c.find(other)[0][0]["addrs"], c.state(ad)
+        return c.found(site, b.id), c.records(other)[0][0]["addrs"], c.state(ad)
 
     if look() != (50, NEW, "acknowledged"):
         raise SetupFailed(str(look()))
@@ -56,9 +56,9 @@ def test():
         c.admin("provider", "deny", a.id)
         for_a("while denied")
         c.announce(s)
-        c.wait(shared.head, "rejected")
+        c.await_state(shared.head, "rejected")
         c.admin("provider", "allow", a.id)
-    c.wait(shared.head, seconds=150)
+    c.await_state(shared.head, seconds=150)
     found, addrs, state = look()
     return found < 50 or addrs != NEW, "after the orders about A, B's advertisement is %s, %d of its 50 hashes are found, and B's addresses are %s" % (
         state,

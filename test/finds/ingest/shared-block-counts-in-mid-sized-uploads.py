@@ -9,11 +9,11 @@ So the block counts in full whenever it is alone in its region, in 61% of upload
 """
 
 from batches import offer_batches
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain = Cluster(), Chain()
+    c, chain = Cluster().up(), Chain()
     server = c.serve(chain)
     server.hook = lambda *_: False
     offer_batches(server)
@@ -30,8 +30,8 @@ def test() -> tuple[bool, str]:
             c.announce(server)
             if stopped():
                 break
-    need(lambda: stopped() or c.state(chain.head) == "acknowledged", 120, "the chain")
-    return stopped(), "%d uploads are in; %s" % (c.get("/providers/" + chain.id)["Contexts"], c.chain_status(chain).get("Reason", "none waits"))
+    wait("the chain", lambda: stopped() or c.state(chain.head) == "acknowledged", 120, 0.05)
+    return stopped(), "%d uploads are in; %s" % (c.worker_json("/providers/" + chain.id)["Contexts"], c.chain_status(chain).get("Reason", "none waits"))
 
 
 main(test)

@@ -11,7 +11,7 @@ import multiprocessing
 from multiprocessing.synchronize import Event
 
 from batches import offer_batches
-from ipni import *
+from rig import *
 
 PROVIDERS, ADS, BLOCKS = (int(os.environ.get(name, usual)) for name, usual in (("PROVIDERS", 2), ("ADS", 45000), ("BLOCKS", 2)))
 
@@ -29,14 +29,17 @@ def upload(c: Cluster, number: int, shared: list[bytes], done: Event) -> None:
         chain.ad(b"%d" % made, [mh(b"%d/%d" % (number, made)), *shared])
         if made % 1000 == 0 or made == ADS:
             c.announce(server)
-    if until(lambda: c.state(chain.head) == "acknowledged" or "quota" in c.chain_status(chain).get("Reason", ""), 300, 0.5) and c.state(chain.head) == "acknowledged":
+    if (
+        until(lambda: c.state(chain.head) == "acknowledged" or "quota" in c.chain_status(chain).get("Reason", ""), 300, 0.5)
+        and c.state(chain.head) == "acknowledged"
+    ):
         done.set()
     else:
         print(c.chain_status(chain))
 
 
 def test() -> tuple[bool, str]:
-    c, honest = Cluster("--format", os.environ.get("FORMAT", "compact")), Chain()
+    c, honest = Cluster().up("--format", os.environ.get("FORMAT", "compact")), Chain()
     neighbour, *shared = in_one_bucket(1 + BLOCKS)
     done = [multiprocessing.Event() for _ in range(PROVIDERS)]
     uploaders = [multiprocessing.Process(target=upload, args=(c, n, shared, done[n]), daemon=True) for n in range(PROVIDERS)]
@@ -44,26 +47,26 @@ def test() -> tuple[bool, str]:
         uploader.start()
     honest.ad(b"neighbour", [neighbour])
     c.publish(c.serve(honest))
-    need(lambda: c.find(shared[:1])[0], 60, "the first upload")
+    wait("the first upload", lambda: c.records(shared[:1])[0], 60, 0.05)
     times, failures = [], []
 
     def look_up() -> None:
         for h in neighbour, shared[0]:
             began = time.time()
-            found = c.run("find", *[word for url in c.info["find"] for word in ("--index", url)], str(Cid(b"\x01\x55" + h)), check=False)
+            found = c.run("find", *[word for url in c.find_urls for word in ("--index", url)], str(Cid(b"\x01\x55" + h)), check=False)
             times.append(time.time() - began)
             if found.returncode:
                 failures.append(found.stderr)
-                say(sum(p["Contexts"] for p in c.get("/providers")), "contexts:", found.stderr.strip())
+                say(sum(p["Contexts"] for p in c.worker_json("/providers")), "contexts:", found.stderr.strip())
 
     while any(uploader.is_alive() for uploader in uploaders):
         look_up()
         time.sleep(1)
-    peak = max(int(open("/proc/%d/status" % c.procs[n]["pid"]).read().split("VmHWM:")[1].split()[0]) >> 10 for n in c.named("node"))
-    for name in c.named("node"):
-        c.kill(name)
-        c.start(name)
-    need(lambda: c.try_find([mh(b"0/1")]), 120, "the nodes to return")
+    peak = max(int(open("/proc/%d/status" % node.pid).read().split("VmHWM:")[1].split()[0]) >> 10 for node in c.nodes)
+    for node in c.nodes:
+        node.kill()
+        node.start()
+    wait("the nodes to return", lambda: c.try_records([mh(b"0/1")]), 120, 0.05)
     look_up()
     through = sum(event.is_set() for event in done)
     seen = "%d of %d chains are through; %d of %d lookups failed, and the slowest took %.1f s; a node had up to %d MiB"

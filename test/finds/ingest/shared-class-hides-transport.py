@@ -12,11 +12,11 @@ CONTROL=1 leaves out the private field.
 import hashlib
 
 from batches import offer_batches
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain = Cluster(), Chain()
+    c, chain = Cluster().up(), Chain()
     server = c.serve(chain)
     server.hook = lambda *_: False
     offer_batches(server)
@@ -28,7 +28,7 @@ def test() -> tuple[bool, str]:
     for i, transport in enumerate([HTTP] + [BITSWAP] * 100):
         chain.ad(b"site-%d" % i, [mh(b"site")], metadata=transport + field)
     c.publish(server)
-    answer = json.loads(c.run("find", "--json", "--index", c.info["find"][0], cid("site")).stdout)
+    answer = json.loads(c.run("find", "--json", "--index", c.find_urls[0], cid_of("site")).stdout)
     say(str(answer)[:500], str(answer)[-300:])
     protocols = {name for record in answer["records"] for name in record["protocols"]}
     return not any("http" in name for name in protocols), "the default answer has %d records, with %s" % (len(answer["records"]), sorted(protocols))

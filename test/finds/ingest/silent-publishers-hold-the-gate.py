@@ -8,16 +8,16 @@ MODE=repeat: they go on announcing. CONTROL=1: there are none."""
 import resource
 import socket
 
-from ipni import *
+from rig import *
 
 SILENT, LONGEST = 2000, 5
 
 
 def test():
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    c, p = Cluster(), Chain()
+    c, p = Cluster().up(), Chain()
     for name in c.named("ingest")[1:]:
-        c.kill(name)
+        c[name].kill()
     s = c.serve(p)
     p.ad(b"first", hashes("first", 1))
     c.publish(s)
@@ -27,7 +27,7 @@ def test():
     def announce_silent():
         while True:
             for announce in silent:
-                c.ingest("/announce", *announce)
+                c.ask_worker("/announce", *announce)
                 time.sleep(0.002)
             if os.environ.get("MODE") != "repeat" or done.wait(0.1):
                 return

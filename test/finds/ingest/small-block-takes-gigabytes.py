@@ -6,20 +6,20 @@ chunk, so the worker builds a general tree of it to see whether it is a HAMT, fo
 with GOMEMLIMIT=512MiB, so this is not just lazy collection. The script stops at 1.5 GiB.
 CONTROL=1: the block has one byte string of the same size, and is rejected just the same."""
 
-from ipni import *
+from rig import *
 
 
 def test():
     os.environ["GOMEMLIMIT"] = "512MiB"
-    c, p = Cluster(), Chain()
+    c, p = Cluster().up(), Chain()
     link = p.put({"x": bytes(1000000) if CONTROL else [{}] * 1000000})
     for i in range(200):
         p.ad(b"c%d" % i, link)
 
     def peak():
-        if not all(map(c.alive, c.named("ingest"))):
+        if not all(worker.running() for worker in c.workers):
             return 1 << 20
-        return max(int(l.split()[1]) >> 10 for n in c.named("ingest") for l in open("/proc/%d/status" % c.procs[n]["pid"]) if l.startswith("VmHWM"))
+        return max(int(l.split()[1]) >> 10 for worker in c.workers for l in open("/proc/%d/status" % worker.pid) if l.startswith("VmHWM"))
 
     c.announce(c.serve(p))
     until(lambda: peak() > 1536 or c.state(p.head) == "rejected", 120)

@@ -6,11 +6,11 @@ announces its own address under the provider's ID, serves the provider's public 
 404 for the one before. The worker takes that for the provider's word, although the provider's own address only refused the connection.
 CONTROL=1: the stranger answers 500 instead, and everything is applied once the provider is back."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p = Cluster(), Chain()
+    c, p = Cluster().up(), Chain()
     c.admin("provider", "skip-missing", "--all")
     real, stranger, old, new = c.serve(p), c.serve(p), hashes("old", 20), hashes("new", 20)
     p.ad(b"old", old)

@@ -4,15 +4,15 @@
 P's own chain has 40,000 advertisements, of which 30,000 rows can be dropped. When the sweep begins, a second, allowed publisher announces
 a chain of 1,000, which takes 10 s to walk. No fault is injected. CONTROL=1: that publisher and its chain are another provider's."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, p, q, lock = Cluster(), Chain(), Chain(), threading.Lock()
+    c, p, q, lock = Cluster().up(), Chain(), Chain(), threading.Lock()
     c.admin("provider", "allow-publisher", p.id, q.id)
     ads = [p.ad(b"p", metadata=BITSWAP) for i in range(40000)]
     c.announce(c.serve(p))
-    c.wait(p.head, seconds=120)
+    c.await_state(p.head, seconds=120)
     for i in range(1000):
         q.ad(b"q", metadata=BITSWAP, provider=q.id if CONTROL else p.id)
     if CONTROL:
@@ -24,7 +24,7 @@ def test():
             time.sleep(0.01)
 
     s.hook = slow
-    need(lambda: any(c.state(ad) == "unknown" for ad in ads[1:3000:30]), 200, "the sweep")
+    wait("the sweep", lambda: any(c.state(ad) == "unknown" for ad in ads[1:3000:30]), 200, 0.05)
     began = time.time()
     c.announce(s)
     done = until(lambda: c.state(q.head) == "acknowledged", 45, 0.5)

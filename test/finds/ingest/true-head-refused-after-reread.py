@@ -6,11 +6,11 @@ it is applied after a later one of A's (MODE=deny: while B is denied, and B is t
 acknowledged again. From then on every new head waits, with A's additions and removals, and status advises `reset --forget`.
 CONTROL=1: the right is there in time, and the rest is the same."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, q, a, b, deny = Cluster(), Chain(), Key(), Key(), os.environ.get("MODE") == "deny"
+    c, q, a, b, deny = Cluster().up(), Chain(), Key(), Key(), os.environ.get("MODE") == "deny"
     s, hs = c.serve(q), hashes("a", 20)
 
     def right():
@@ -27,17 +27,17 @@ def test():
     q.ad(b"a", hs, provider=a.id)
     c.publish(s)
     c.admin("provider", "allow", b.id) if deny else right()
-    c.wait(late)
+    c.await_state(late)
     c.reset(b.id)
-    c.wait(late)
-    need(lambda: c.chain_status(q).get("State") == "idle", 20, "idle")
+    c.await_state(late)
+    wait("idle", lambda: c.chain_status(q).get("State") == "idle", 20, 0.05)
     removal = q.ad(b"a", remove=True, provider=a.id)
     c.announce(s)
     if until(lambda: c.state(removal) == "acknowledged", 20):
         return False, "the next advertisement is acknowledged"
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name)
+    for worker in c.workers:
+        worker.kill()
+        worker.start()
     q.ad(b"newer", hashes("newer", 5), provider=a.id)
     c.announce(s)
     until(lambda: c.state(removal) == "acknowledged", 20)

@@ -5,11 +5,11 @@ Q's chain has 10,400 advertisements of B's and then one of A's. Q gets its right
 acknowledged. About two minutes later the catalog sweeps some of B's old rows. From then on every new head is refused as an old one.
 CONTROL=1: Q has the right from the start. The script waits for the same sweep."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, q, a, b = Cluster(), Chain(), Key(), Key()
+    c, q, a, b = Cluster().up(), Chain(), Key(), Key()
     s, hs = c.serve(q), hashes("a", 20)
 
     def right(provider):
@@ -23,9 +23,9 @@ def test():
         last = q.ad(b"c%d" % i, hashes("b%d" % i, 1), provider=b.id)
     q.ad(b"a", hs, provider=a.id)
     c.announce(s)
-    c.wait(q.head, seconds=90)
+    c.await_state(q.head, seconds=90)
     right(b)
-    c.wait(last, seconds=90)
+    c.await_state(last, seconds=90)
     until(lambda: any(c.state(ad) == "unknown" for ad in updates[1::5]), 200, 2)
     removal = q.ad(b"a", remove=True, provider=a.id)
     c.announce(s)

@@ -11,11 +11,11 @@ CONTROL=1 runs the new program from the start.
 import hashlib
 
 from batches import offer_batches
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chain, withdrawn = Cluster(release=None if CONTROL else os.environ["OLD_BIN_949F21B"]), Chain(), hashes("withdrawn", 5)
+    c, chain, withdrawn = Cluster().up(release=None if CONTROL else os.environ["OLD_BIN_949F21B"]), Chain(), hashes("withdrawn", 5)
     server = c.serve(chain)
     server.hook = lambda *_: False
     offer_batches(server)
@@ -26,13 +26,13 @@ def test() -> tuple[bool, str]:
         if i % 1000 == 0:
             c.announce(server)
     if not CONTROL:
-        need(lambda: c.chain_status(chain).get("State") == "waiting", 90, "the old release's limit")
+        wait("the old release's limit", lambda: c.chain_status(chain).get("State") == "waiting", 90, 0.05)
         say(c.chain_status(chain))
         c.upgrade()
-        for name in c.procs:
-            c.start(name)
+        for process in c.procs:
+            process.start()
         c.announce(server)
-    c.wait(chain.head, seconds=90)
+    c.await_state(chain.head, seconds=90)
     chain.ad(b"site", hashes("site", 5), metadata=HTTP)
     chain.ad(b"withdrawn", remove=True)
     c.announce(server)

@@ -7,23 +7,18 @@ Under 202b94c a provider's chain forks, and the provider is reset. One member is
 up and current at the upgrade. MODE=down: it is down instead. The upgraded cluster is Healthy. Then `provider reset`, and
 another provider advertises. Needs OLD_BIN_202B94C. CONTROL=1 leaves that member alone."""
 
-import ipni
-from ipni import *
+from rig import *
 
 
 def old_cluster(folder, *flags):
-    new, ipni.HUSHDEX = ipni.HUSHDEX, os.path.join(folder, "hushdex")
-    c = Cluster(*flags)
+    c = Cluster()
+    c.program = c.reader = os.path.join(folder, "hushdex")
+    c.up(*flags)
 
     def upgrade():
-        ipni.HUSHDEX = new
-        for name in c.procs:
-            c.signal(name, signal.SIGTERM)
-        need(lambda: not any(map(c.alive, c.procs)), 30, "all to stop")
-        for name, p in c.procs.items():
-            p["argv"][0] = new
-            c.start(name)
-        need(lambda: c.admin("status", check=False).returncode == 0, 90, "a healthy cluster")
+        c.reader = HUSHDEX
+        c.upgrade(signal.SIGTERM)
+        c.start().await_healthy(90)
 
     return c, upgrade
 
@@ -34,9 +29,9 @@ def test():
     s, began, down = c.serve(p), time.time(), os.environ.get("MODE") == "down"
     if not CONTROL:
         time.sleep(0 if down else 30)
-        c.kill("catalog-3")
+        c["catalog-3"].kill()
         if not down:
-            c.start("catalog-3")
+            c["catalog-3"].start()
     first = p.ad(b"content", content)
     p.ad(b"abandoned", hashes("abandoned", 50))
     c.publish(s)
@@ -44,7 +39,7 @@ def test():
     p.ad(b"fork", hashes("fork", 50))
     c.publish(s)
     c.admin("provider", "reset", p.id)
-    c.wait(p.head)
+    c.await_state(p.head)
     time.sleep(max(began + 68 - time.time(), 0))
     upgrade()
     time.sleep(3)

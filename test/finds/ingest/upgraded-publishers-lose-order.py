@@ -4,23 +4,18 @@
 Under 202b94c, publisher A adds a context and its successor B removes it. After the upgrade B goes on advertising. Both answer
 throughout, A within 1 s. Then `provider reset --forget`. Needs OLD_BIN_202B94C. CONTROL=1 starts with the new program."""
 
-import ipni
-from ipni import *
+from rig import *
 
 
 def old_cluster(folder, *flags):
-    new, ipni.HUSHDEX = ipni.HUSHDEX, os.path.join(folder, "hushdex")
-    c = Cluster(*flags)
+    c = Cluster()
+    c.program = c.reader = os.path.join(folder, "hushdex")
+    c.up(*flags)
 
     def upgrade():
-        ipni.HUSHDEX = new
-        for name in c.procs:
-            c.signal(name, signal.SIGTERM)
-        need(lambda: not any(map(c.alive, c.procs)), 30, "all to stop")
-        for name, p in c.procs.items():
-            p["argv"][0] = new
-            c.start(name)
-        need(lambda: c.admin("status", check=False).returncode == 0, 90, "a healthy cluster")
+        c.reader = HUSHDEX
+        c.upgrade(signal.SIGTERM)
+        c.start().await_healthy(90)
 
     return c, upgrade
 
@@ -42,7 +37,7 @@ def test():
     sa.hook = lambda name, handler: time.sleep(1)
     c.admin("provider", "reset", provider.id, "--forget")
     for p in (a, b):
-        c.wait(p.head, seconds=100)
+        c.await_state(p.head, seconds=100)
     time.sleep(2)
     found = c.found(gone, provider.id)
     return found, "%d of 50 removed hashes are found, and the chain that removes them is %s" % (found, c.chain_status(b).get("State"))

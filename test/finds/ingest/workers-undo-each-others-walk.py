@@ -6,14 +6,14 @@ whichever worker notices first takes the chain, starts at the head, and with its
 MODE=latency: each request takes 10 ms, but any number are served at once.
 CONTROL=1: one of the two workers is stopped. Every chain is then acknowledged in about 80 s."""
 
-from ipni import *
+from rig import *
 import contextlib
 
 
 def test():
-    c, results = Cluster(), []
+    c, results = Cluster().up(), []
     if CONTROL:
-        c.kill("ingest-2")
+        c["ingest-2"].kill()
         time.sleep(3)
 
     def publisher(s):

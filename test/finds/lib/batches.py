@@ -4,7 +4,7 @@ import random
 import urllib.parse
 from typing import Any
 
-from ipni import Chain, Server
+from rig import *
 
 
 class Refusals:

@@ -6,7 +6,7 @@ import http.server
 import json
 import socket
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from keys import Key, lp, mh, varint
@@ -30,9 +30,22 @@ def link_to(block: bytes, codec: int = DAG_CBOR) -> Cid:
     return Cid(b"\x01" + varint(codec) + mh(block))
 
 
-def cid(label: str) -> str:
+def raw_cid(multihash: bytes, codec: int = RAW) -> str:
+    return str(Cid(b"\x01" + varint(codec) + multihash))
+
+
+def cids_of(multihashes: Iterable[bytes]) -> list[str]:
+    return [raw_cid(multihash) for multihash in multihashes]
+
+
+def cid_of(label: str) -> str:
     """Returns the CID of a raw block that holds the label."""
-    return str(link_to(label.encode(), RAW))
+    return raw_cid(mh(label.encode()))
+
+
+def cids(label: str, n: int, between: str = " ") -> list[str]:
+    """Returns the CIDs of some made-up content, whose labels are numbered."""
+    return [cid_of("%s%s%d" % (label, between, i)) for i in range(n)]
 
 
 def hashes(label: str, n: int) -> list[bytes]:

@@ -3,7 +3,7 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-from ipni import *
+from rig import *
 
 
 class Broken(Exception):
@@ -68,7 +68,7 @@ class Provider:
         self.awaits(head, state)
 
     def awaits(self, ad, state="acknowledged", seconds=40):
-        expect(lambda: self.c.state(ad) == state, lambda: "not %s: %s" % (state, self.c.status(ad)), seconds)
+        expect(lambda: self.c.state(ad) == state, lambda: "not %s: %s" % (state, self.c.ad_status(ad)), seconds)
 
     def hold(self, block, code=503, via=None):
         """Has a server fail for a block. Returns an event that is set once it was asked for, and a function that ends the fault."""
@@ -88,7 +88,7 @@ class Provider:
     def look(self, who=None):
         """Returns the labels that have a hash in answers, and those that lack one. A lookup that fails counts for neither."""
         labels = list(self.labels)
-        answers = self.c.try_find([h for label in labels for h in self.hashes(label)])
+        answers = self.c.try_records([h for label in labels for h in self.hashes(label)])
         seen = {(label, any(r["provider"] == (who or self.id) for r in answers[h])) for label in labels for h in self.hashes(label) if h in answers}
         return {label for label, found in seen if found}, {label for label, found in seen if not found}
 
@@ -106,7 +106,9 @@ class Provider:
         def read():
             while not done.wait(0.1):
                 found, absent = self.look()
-                wrong.update({label + " was missing" for label in absent & set(always.split())} | {label + " was listed" for label in found & set(never.split())})
+                wrong.update(
+                    {label + " was missing" for label in absent & set(always.split())} | {label + " was listed" for label in found & set(never.split())}
+                )
 
         reader = threading.Thread(target=read, daemon=True)
         reader.start()
@@ -130,13 +132,12 @@ class Provider:
 
 def describe(c):
     """Prints the state of a cluster, which tells one fault of the whole cluster from many of the cases."""
-    print("`hushdex up`", "runs" if c.up.poll() is None else "ended with %d" % c.up.returncode)
-    for name, p in c.procs.items():
-        with open(p["log"], errors="replace") as log:
-            print(name, "runs" if c.alive(name) else "has ended", "and its log ends:\n" + "".join(log.readlines()[-10:]), flush=True)
+    print("`hushdex up`", "runs" if c.launcher.poll() is None else "ended with %d" % c.launcher.returncode)
+    for p in c.procs:
+        print(p.name, "runs" if p.running() else "has ended", "and its log ends:\n" + p.tail(), flush=True)
 
 
-def run_cases(cases, make_cluster=Cluster, alone=()):
+def run_cases(cases, make_cluster=lambda: Cluster().up(), alone=()):
     """Each case takes the cluster. Those in `alone` run afterwards, one at a time. CASES picks some by name, with commas between."""
     picked = lambda some: [case for case in some if "CASES" not in os.environ or case.__name__ in os.environ["CASES"].split(",")]
 

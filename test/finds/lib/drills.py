@@ -1,15 +1,15 @@
-"""A second cluster that `catalog restore --until` makes of a running one, for scripts that use common."""
+"""A second cluster that `catalog restore --until` makes of a running one."""
 
 import os
 import re
 import time
 
-from common import Cluster, World, flag
+from clients import *
 
 
-def archived(w: World, port: int) -> Cluster:
+def archived(w: Workspace, port: int) -> Cluster:
     os.mkdir(w.path("archive"))
-    return w.up("original", port, "--nodes", "3", "--archive", "file://" + w.path("archive"))
+    return ready_index(w, "original", port, "--nodes", "3", "--archive", "file://" + w.path("archive"))
 
 
 def moment() -> str:
@@ -24,7 +24,7 @@ def moved(word: str, by: int) -> str:
     return re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + by), word)
 
 
-def start_copy(w: World, original: Cluster, then: str, by: int, *flags: str, of: str = "") -> list[str]:
+def start_copy(w: Workspace, original: Cluster, then: str, by: int, *flags: str, of: str = "") -> list[str]:
     """Restores an archived cluster, starts it so many ports higher, and returns its find URLs. With of="-copy", it copies the first copy."""
     archive, suffix = "file://" + w.path("archive"), of + "-copy"
     os.mkdir(w.path("archive" + suffix))
@@ -33,8 +33,8 @@ def start_copy(w: World, original: Cluster, then: str, by: int, *flags: str, of:
         word = moved(word, by).replace(archive, archive + suffix)
         return word if "credentials" in word else word.replace(original.dir, original.dir + suffix)
 
-    folders = ["--dir", again(flag(original.role("catalog")[0], "--dir")), "--credentials", original.dir + "/credentials"]
+    folders = ["--dir", again(original.members[0].flag("--dir")), "--credentials", original.dir + "/credentials"]
     w.run("catalog", "restore", "--archive", archive + of, "--until", then, "--into", archive + suffix, *folders, *flags)
-    for p in original.info["processes"]:
-        w.start([again(word) for word in p["argv"]], "original%s.log" % suffix)
-    return [again(url) for url in original.find]
+    for p in original.procs:
+        w.background([again(word) for word in p.argv], "original%s.log" % suffix)
+    return [again(url) for url in original.find_urls]

@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from common import World, get
+from clients import *
 
 Reader = Callable[[str], str]
 
@@ -33,7 +33,7 @@ for await (const line of createInterface(process.stdin)) console.log((await Prom
 """
 
 
-def app(w: World, js: str, options: dict[str, object]) -> Reader:
+def app(w: Workspace, js: str, options: dict[str, object]) -> Reader:
     """Starts the TypeScript client, which looks up a line's CIDs side by side, apartMs apart. With asBrowser, it cannot close connections."""
     argv = ["node", "--input-type=module", "--eval", APP, json.dumps(options)]
     node = subprocess.Popen(argv, cwd=js, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
@@ -47,11 +47,11 @@ def app(w: World, js: str, options: dict[str, object]) -> Reader:
     return ask
 
 
-def gateway(w: World, port: int, *flags: str) -> Reader:
-    url = w.serve("gateway", port, *flags)
+def gateway(w: Workspace, port: int, *flags: str) -> Reader:
+    url = start_proxy(w, "gateway", port, *flags)
 
     def ask(cid: str) -> str:
-        status, body = get(url + "/routing/v1/providers/" + cid, timeout=70)
+        status, body = request(url + "/routing/v1/providers/" + cid, timeout=70)
         return "error" if status != 200 else "found" if json.loads(body)["Providers"] else "nobody"
 
     return ask

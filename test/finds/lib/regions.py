@@ -1,9 +1,9 @@
-"""Shared code: distance between the processes of an hx.Cluster."""
+"""Distance between the processes of a cluster that was planned with own_gids."""
 
 import asyncio
 import threading
 
-from hx import Cluster, Proc
+from rig import *
 
 
 async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, rtt: float) -> None:
@@ -16,7 +16,7 @@ async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, rtt: f
     later(rtt / 2, sink.close)
 
 
-def move_away(c: Cluster, far: list[Proc], rtt: float) -> None:
+def move_away(c: Cluster, far: list[Process], rtt: float) -> None:
     """Sends the mesh connections between some processes and the rest through a proxy that delays them."""
     loop = asyncio.new_event_loop()
     c.nft("table ip far { chain out { type nat hook output priority -100; }\n}\n")

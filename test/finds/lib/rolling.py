@@ -4,49 +4,43 @@ from cases import *
 
 
 class MixedCluster(Cluster):
-    """Its operator's commands are the new program's, unless `old` is set."""
+    """Its operator's commands are the new program's, until a script sets `program` to `released`."""
 
     def __init__(self, release: str, *flags: str, nodes: int = 3) -> None:
-        super().__init__(*flags, release=release, nodes=nodes)
-        self.released, self.old = self.old, None
+        super().__init__()
+        self.up(*flags, release=release, nodes=nodes)
+        self.released, self.program = self.program, HUSHDEX
 
-    def report(self) -> dict:
-        return json.loads(self.admin("status", "--json", check=False).stdout or "{}")
-
-    def stop(self, *names: str) -> None:
+    def shut_down(self, *names: str) -> None:
         for name in names:
-            self.signal(name, signal.SIGTERM)
-        need(lambda: not any(map(self.alive, names)), 30, "a stop in good order")
+            self[name].signal(signal.SIGTERM)
+        wait("a stop in good order", lambda: not any(self[name].running() for name in names), 30, 0.05)
 
     def start_with(self, program: str, *names: str) -> None:
         for name in names:
-            self.procs[name]["argv"][0] = program
-            self.start(name)
-
-    def url(self, name: str) -> str:
-        argv = self.procs[name]["argv"]
-        return "http://" + argv[argv.index("--listen") + 1]
+            self[name].argv[0] = program
+            self[name].start()
 
     def roll(self, *names: str, to: str = HUSHDEX, ready: str = "/ready") -> None:
         for name in names:
-            self.stop(name)
+            self.shut_down(name)
             self.start_with(to, name)
-            need(lambda: request(self.url(name) + ready)[0] == 200, 60, name + " to be ready")
+            wait(name + " to be ready", lambda: self[name].get(ready, 10)[0] == 200, 60, 0.05)
 
     def all_but(self, *names: str) -> list[str]:
-        return [name for name in self.procs if name not in names]
+        return [name for name in self.named() if name not in names]
 
-    def leader(self) -> str:
-        mesh = need(lambda: self.report().get("leader"), 30, "a leader")
-        return next(name for name, p in self.procs.items() if p["role"] == "catalog" and p["argv"][p["argv"].index("--mesh") + 1] == mesh)
+    def await_leader(self) -> str:
+        mesh = wait("a leader", lambda: self.status().get("leader"), 30, 0.05)
+        return next(p.name for p in self.members if p.mesh == mesh)
 
     def await_version(self, version: int) -> None:
-        need(lambda: self.report().get("rules") == version, 90, "cluster version %d" % version)
+        wait("cluster version %d" % version, lambda: self.status().get("rules") == version, 90, 0.05)
 
-    def await_healthy(self) -> None:
-        expect(lambda: self.admin("status", check=False).returncode == 0, lambda: "not healthy: %s" % self.report().get("problems"), 90)
+    def expect_healthy(self) -> None:
+        expect(self.healthy, lambda: "not healthy: %s" % self.problems(), 90)
 
     def wipe(self, *names: str) -> None:
         for name in names:
-            self.kill(name)
-            shutil.rmtree(self.procs[name]["dir"])
+            self[name].kill()
+            shutil.rmtree(self[name].dir)

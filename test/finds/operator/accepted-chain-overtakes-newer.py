@@ -10,7 +10,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     p, first, second, kept, site = Publisher(c, "p"), Publisher(c, "first"), Publisher(c, "second"), hashes("kept", 5), hashes("site", 20)
     for helper in first, second:
         c.admin("provider", "allow-publisher", p.id, helper.id)
@@ -21,11 +21,11 @@ def test() -> tuple[bool, str]:
     removal = second.publish("site", remove=True, provider=p.key)
     first.missing = set() if CONTROL else {first.entries[addition]}
     c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--keep", c.orders())
-    accept = lambda helper: wait("the acceptance", lambda: c.admin("provider", "accept", helper.id, must=False, quiet=True).returncode == 0)
+    accept = lambda helper: wait("the acceptance", lambda: c.admin("provider", "accept", helper.id, check=False, quiet=True).returncode == 0)
     accept(first)
     wait("the first chain", lambda: c.state(addition) == "acknowledged" or "404" in c.admin("provider", "status", first.id, quiet=True).stdout)
     accept(second)
-    c.await_state(removal, "acknowledged")
+    c.await_state(removal, seconds=60)
     first.missing.clear()
     first.announce()
     if not CONTROL and not c.open(10):

@@ -19,52 +19,52 @@ UPGRADE = os.environ.get("MODE") == "upgrade"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(program=os.environ["OLD_BIN_949F21B"] + "/hushdex" if UPGRADE and not CONTROL else None)
+    c = Cluster().plan(program=os.environ["OLD_BIN_949F21B"] + "/hushdex" if UPGRADE and not CONTROL else None)
     folder = c.path("archive")
     archive = ["--archive", "file://" + folder]
     for process in c.members + c.nodes:
         process.flags += archive
-    c.start().healthy()
+    c.start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("a", 20)
     p.publish("a", content)
-    deny = ["content", "deny", *cids(content[:1])]
+    deny = ["content", "deny", *cids_of(content[:1])]
 
     def restore(*flags: str) -> subprocess.CompletedProcess[str]:
         c.stop(c.procs, signal.SIGKILL)
         for process in c.members + c.nodes:
             process.wipe()
-        return c.plain("catalog", "restore", *archive, "--dir", c.members[0].dir, "--credentials", c.credentials, "--nodes-stopped", *flags)
+        return c.run("catalog", "restore", *archive, "--dir", c.members[0].dir, "--credentials", c.credentials, "--nodes-stopped", *flags, check=False)
 
     if UPGRADE:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "tmpfs", folder], check=True)
-        c.admin(*deny, "--wait", "1s", must=False)
+        c.admin(*deny, "--wait", "1s", check=False)
         c.stop(c.procs, signal.SIGKILL)
         subprocess.run(["umount", folder], check=True)
     else:
         c.stop(c.procs)
         shutil.copytree(folder, folder + "-earlier")
-        c.start().healthy().admin(*deny)
+        c.start().await_healthy().admin(*deny)
         c.stop(c.procs)
         if not CONTROL:
             shutil.rmtree(folder)
             os.rename(folder + "-earlier", folder)
     if (first := restore(*([] if UPGRADE else ["--accept-rollback"]))).returncode:
         raise SetupFailed(first.stderr)
-    c.start().healthy().admin(*deny)
+    c.start().await_healthy().admin(*deny)
     c.stop(c.procs)
-    c.bin = HUSHDEX
-    c.start().healthy()
+    c.program = HUSHDEX
+    c.start().await_healthy()
     if os.environ.get("RECOPY"):
         (part,) = glob.glob(folder + "/table/*/table-*/000000")
         os.rename(part, c.path("part"))
-        c.admin("archive", "verify", must=False)
+        c.admin("archive", "verify", check=False)
         wait("a new copy of the table", lambda: len(glob.glob(folder + "/table/*/manifest")) > 1)
         os.rename(c.path("part"), part)
-        c.healthy()
-    verify = c.plain("archive", "verify", *archive, "--credentials", c.credentials)
+        c.await_healthy()
+    verify = c.run("archive", "verify", *archive, "--credentials", c.credentials, check=False)
     second = restore()
     seen = "the cluster was Healthy; verify exits with %d, and a restore with %d: %s" % (verify.returncode, second.returncode, second.stderr)
-    return bool(verify.returncode or second.returncode), seen.replace(c.dir + "/", "")
+    return bool(verify.returncode or second.returncode), seen.replace(c.root + "/", "")
 
 
 private_namespaces()

@@ -10,7 +10,7 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     shared, provider, other = Publisher(c, "shared"), Key("provider"), Key("other")
     for key in provider, other:
         c.admin("provider", "allow-publisher", key.id, shared.id, quiet=True)
@@ -26,14 +26,14 @@ def test():
     c.admin("catalog", "backup", c.path("backup"))
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     if CONTROL:
-        c.await_state(middle, "waiting")
+        c.await_state(middle, "waiting", seconds=60)
         c.admin("catalog", "open", "--force")
     elif not c.open():
         return False, "catalog open refuses"
     else:
         time.sleep(145)  # until the catalog has swept its old rows
         shared.missing.add(shared.entries[middle])
-        c.admin("provider", "allow", provider.id, must=False)
+        c.admin("provider", "allow", provider.id, check=False)
     time.sleep(8)
     got = c.count(hashes("old", 100), provider)
     return "found" in got, "the 100 hashes whose removal was acknowledged: %s" % got

@@ -9,7 +9,7 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p = Publisher(c, "provider")
     for i in range(20):
         p.add("c%d" % i, hashes("c%d" % i, 10))
@@ -21,9 +21,9 @@ def test():
         c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
         if not c.open():
             return False, "catalog open refuses"
-    c.healthy()
+    c.await_healthy()
     p.delay = 0.3
-    code = c.admin("provider", "allow", p.id, must=False).returncode
+    code = c.admin("provider", "allow", p.id, check=False).returncode
     got = c.count(content, p)
     return code == 0 and "absent" in got, "provider allow exited with %d; then its 100 hashes were: %s" % (code, got)
 

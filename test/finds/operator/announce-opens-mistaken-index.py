@@ -16,7 +16,7 @@ COMMAND = os.environ.get("MODE") == "command"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(workers=2, worker_flags=[] if COMMAND else ["--open"]).start().healthy()
+    c = Cluster().plan(workers=2, worker_flags=[] if COMMAND else ["--open"]).start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("a", 20)
     c.admin("provider", "allow", p.id, quiet=True)
     p.publish("a", content)
@@ -24,16 +24,16 @@ def test() -> tuple[bool, str]:
     emptied = c.members + c.nodes + c.workers[1:]
     for process in emptied:
         process.dir += "-not-mounted"
-    c.start(emptied).healthy().start()
+    c.start(emptied).await_healthy().start()
     wait("the mistake to be noticed", lambda: "is new and empty" in str(c.status().get("problems")), 20)
     wait("lookups to stop", lambda: "absent" not in c.count(content, p, flags=["--timeout", "1s"]))
     if not CONTROL and os.environ.get("MODE") == "election":
-        c.admin("key", "rotate", must=False, timeout=8)
+        c.admin("key", "rotate", check=False, timeout=8, may_hang=True)
         leader = next(m for m in c.members if m.mesh == c.status()["leader"])
-        leader.stop()
+        c.stop([leader])
         leader.start()
     elif not CONTROL and COMMAND:
-        c.admin("content", "deny", *cids(hashes("notice", 1)), must=False)
+        c.admin("content", "deny", *cids_of(hashes("notice", 1)), check=False)
     elif not CONTROL:
         other = Publisher(c, "other")
         other.add("x", hashes("x", 1))

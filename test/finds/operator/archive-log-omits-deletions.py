@@ -13,11 +13,11 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "1s", "--%s-after" % os.environ.get("MODE", "delete"), "4s"])
+    c = Cluster().plan(worker_flags=["--open", "--poll", "1s", "--%s-after" % os.environ.get("MODE", "delete"), "4s"])
     url = "file://" + c.path("archive")
     for process in c.members + c.nodes:
         process.flags += ["--archive", url]
-    c.start().healthy().admin("archive", "snapshot")
+    c.start().await_healthy().admin("archive", "snapshot")
     p, content = Publisher(c, "provider"), hashes("a", 100)
     Publisher(c, "other").publish("a", hashes("other", 5))
     p.publish("a", content)
@@ -27,7 +27,7 @@ def test() -> tuple[bool, str]:
     else:
         p.down = True
     wait("the content to be gone", lambda: c.count(content, p) == {"absent": 100}, 60, 1)
-    r = c.plain("archive", "log", "--archive", url, "--credentials", c.credentials, "--since", str(before))
+    r = c.run("archive", "log", "--archive", url, "--credentials", c.credentials, "--since", str(before), check=False)
     r.check_returncode()
     return p.id not in r.stdout, "100 hashes have gone since position %d, and the log lists: %s" % (before, r.stdout or "nothing")
 

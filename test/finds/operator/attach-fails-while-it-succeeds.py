@@ -11,20 +11,20 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     folder = c.path("archive")
     for process in c.members + c.nodes:
         process.flags += ["--archive", "file://" + folder]
-    Publisher(c.start().healthy(), "p").publish("a", hashes("a", 5))
+    Publisher(c.start().await_healthy(), "p").publish("a", hashes("a", 5))
     if not CONTROL:
         os.rename(folder, folder + "-away")
     c.admin("archive", "detach")
     c.stop(c.members)
-    c.start().healthy()
+    c.start().await_healthy()
     if not CONTROL:
         os.rename(folder + "-away", folder)
-    r = c.admin("archive", "attach", must=False)
-    wait("a sound archive", lambda: c.admin("archive", "verify", must=False).returncode == 0)
+    r = c.admin("archive", "attach", check=False)
+    wait("a sound archive", lambda: c.admin("archive", "verify", check=False).returncode == 0)
     return r.returncode != 0, "attach exits with %d: %s" % (r.returncode, r.stderr.strip())
 
 

@@ -16,12 +16,12 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     url = "file://" + c.path("archive")
     for process in c.members + c.nodes:
         process.flags += ["--archive", url]
-    c.start().healthy()
-    c.admin("content", "deny", input="\n".join(cids(hashes("denylist", 150000))))
+    c.start().await_healthy()
+    c.admin("content", "deny", stdin="\n".join(cids_of(hashes("denylist", 150000))))
     Publisher(c, "provider").publish("a", hashes("a", 100))
     c.admin("archive", "detach")
 
@@ -37,7 +37,7 @@ def test() -> tuple[bool, str]:
         raise SetupFailed("the copy was too quick")
     c.members[0].wipe()
     flags = ["--archive", url, "--dir", c.members[0].dir, "--credentials", c.credentials, "--nodes-stopped"]
-    r = c.plain("catalog", "restore", *flags, "--reindex", "--keep", c.orders())
+    r = c.run("catalog", "restore", *flags, "--reindex", "--keep", c.orders(), check=False)
     return r.returncode != 0, "the archive has %d whole copy of the table; --reindex --keep says: %s" % (count("*/manifest"), r.stdout + r.stderr)
 
 

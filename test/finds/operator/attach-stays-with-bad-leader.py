@@ -11,13 +11,13 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     folder = c.path("archive")
     for process in c.members + c.nodes:
         process.flags += ["--archive", "file://" + folder]
     for m in c.members:
-        m.child = spawn(["unshare", "-m", c.bin, *m.args(c.credentials, c.catalog())], m.log)
-    p = Publisher(c.start().healthy(), "p")
+        m.child = spawn(["unshare", "-m", c.program, *m.args(c.credentials, c.catalog())], m.log)
+    p = Publisher(c.start().await_healthy(), "p")
     p.publish("a", hashes("a", 5))
     c.admin("archive", "detach")
     if CONTROL:
@@ -32,7 +32,12 @@ def test() -> tuple[bool, str]:
     began = time.time()
     done = until(lambda: c.state(ad) == "acknowledged", 60)
     status = c.status()
-    return not done, "the removal is %s after %d s; same leader: %s; %s" % (c.state(ad), time.time() - began, status.get("leader") == leader.mesh, status.get("problems"))
+    return not done, "the removal is %s after %d s; same leader: %s; %s" % (
+        c.state(ad),
+        time.time() - began,
+        status.get("leader") == leader.mesh,
+        status.get("problems"),
+    )
 
 
 private_namespaces()

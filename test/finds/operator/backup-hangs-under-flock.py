@@ -11,10 +11,10 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     backup = c.path("backup")
-    command = [c.bin, "catalog", "backup", backup, "--catalog", c.catalog(), "--credentials", c.credentials]
-    c.others.append(job := spawn(["flock", "-n", "--no-fork", backup + (".cron" if CONTROL else ".lock"), *command], c.path("job.log")))
+    command = [c.program, "catalog", "backup", backup, "--catalog", c.catalog(), "--credentials", c.credentials]
+    c.children.append(job := spawn(["flock", "-n", "--no-fork", backup + (".cron" if CONTROL else ".lock"), *command], c.path("job.log")))
     ended = until(lambda: job.poll() is not None, 75)
     job.terminate()
     stopped = until(lambda: job.poll() is not None, 5)

@@ -4,22 +4,23 @@
 A second machine takes content down. The catalog is lost, and restored with the first machine's admin/orders. Status rightly says "Restore again
 with --keep and that machine's admin/orders". A reindex takes hours, and the daily `catalog backup FILE` succeeds meanwhile. Now `restore FILE
 --keep SECOND/admin/orders` is refused as older, so no file restores the takedowns. CONTROL=1 leaves out that backup."""
+
 from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, banned, backup = Publisher(c, "good"), hashes("banned", 10), c.path("backup")
     p.publish("site", banned)
     c.admin("catalog", "backup", backup)
     first, second = c.credentials, shutil.copytree(c.credentials, c.path("second"))
     c.credentials = second
-    c.admin("content", "deny", *cids(banned))
+    c.admin("content", "deny", *cids_of(banned))
     theirs, c.credentials = c.orders(), first
     c.restore(backup, "--reindex", "--keep", c.orders())
     wait("status to tell of the takedown", lambda: "Restore again" in str(c.status().get("problems")))
     if not CONTROL:
-        c.admin("catalog", "backup", backup, must=False)
+        c.admin("catalog", "backup", backup, check=False)
     try:
         c.restore(backup, "--reindex", "--keep", theirs)
     except SetupFailed as e:

@@ -19,9 +19,9 @@ def use_archive(c: Cluster, name: str) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"])
     first = use_archive(c, "archive")
-    p, late, content = Publisher(c.start().healthy(), "p"), Publisher(c, "late"), hashes("a", 20)
+    p, late, content = Publisher(c.start().await_healthy(), "p"), Publisher(c, "late"), hashes("a", 20)
     p.publish("a", content)
     c.admin("archive", "snapshot", quiet=True)
     p.publish("b", hashes("b", 5))
@@ -29,8 +29,20 @@ def test() -> tuple[bool, str]:
     if CONTROL:
         late.publish("late", hashes("late", 5))
     second = use_archive(c, "archive-2")
-    c.plain(
-        "catalog", "restore", "--archive", first, "--until", str(point), "--into", second, "--dir", c.members[0].dir + "-2", "--credentials", c.credentials
+    c.run(
+        "catalog",
+        "restore",
+        "--archive",
+        first,
+        "--until",
+        str(point),
+        "--into",
+        second,
+        "--dir",
+        c.members[0].dir + "-2",
+        "--credentials",
+        c.credentials,
+        check=False,
     ).check_returncode()
     if not CONTROL:
         late.publish("late", hashes("late", 5))
@@ -41,11 +53,11 @@ def test() -> tuple[bool, str]:
     c.start()
     wait("answers", lambda: c.count(content, p) == {"found": 20}, 90, 1)
     c.admin("ingest", "resume")
-    c.healthy().admin("catalog", "backup", c.path("backup"))
+    c.await_healthy().admin("catalog", "backup", c.path("backup"))
     use_archive(c, "archive-3")
     c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--keep", c.path("backup"))
     opened = c.open(20)
-    return not opened, "`catalog open` " + ("succeeds" if opened else "refuses: " + c.admin("catalog", "open", must=False, quiet=True).stderr)
+    return not opened, "`catalog open` " + ("succeeds" if opened else "refuses: " + c.admin("catalog", "open", check=False, quiet=True).stderr)
 
 
 main(test)

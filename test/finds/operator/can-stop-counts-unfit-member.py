@@ -19,19 +19,19 @@ def nft(rule):
 
 
 def test():
-    c = Cluster()
+    c = Cluster().plan()
     if MODE == "archive":
         os.makedirs(c.path("archive"))
         for p in c.members + c.nodes:
             p.flags += ["--archive", "file://" + c.path("archive")]
-    provider = Publisher(c.start().healthy(), "provider")
+    provider = Publisher(c.start().await_healthy(), "provider")
     provider.publish("first", hashes("first", 50))
     leader = next(m for m in c.members if m.mesh == c.status()["leader"])
     followers = [m for m in c.members if m is not leader]
 
     def restart(member, folder):
         c.admin("can-stop", member.name, "--wait", "30s")
-        member.stop()
+        c.stop([member])
         member.flags[-1] = "file://" + c.path(folder)
         member.start()
 
@@ -43,15 +43,15 @@ def test():
         nft("add table inet slow; add chain inet slow in { type filter hook input priority 0; }")
         nft("add rule inet slow in tcp dport %d meta length gt 600 limit rate over 500 kbytes/second drop" % followers[0].mesh_port)
         provider.publish("bulk", hashes("bulk", 500_000))
-    c.healthy()
-    first = c.admin("can-stop", leader.name, must=False)
+    c.await_healthy()
+    first = c.admin("can-stop", leader.name, check=False)
     if first.returncode:
         if MODE == "archive":
             restart(followers[0], "archive")
         else:
             nft("flush ruleset")
         c.admin("can-stop", leader.name, "--wait", "90s")
-    leader.stop()
+    c.stop([leader])
     ad = provider.add("last", hashes("last", 5))
     began, limit = time.time(), 30 if MODE == "archive" else 10  # The lead may first go to the member that still lacks the archive.
     done = until(lambda: provider.announce()[0] == 204 and c.state(ad) == "acknowledged", limit, 0.2) and time.time() - began < limit

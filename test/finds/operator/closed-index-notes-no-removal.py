@@ -9,41 +9,41 @@ MODE=unopened: the first reindex never opens. MODE=twice: nor does a second one,
 CONTROL=1: the removal comes just after the opening.
 """
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE")
 
 
 def stop(c: Cluster) -> None:
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
 
 
 def reindex(c: Cluster) -> None:
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
-        c.start(name)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for process in c.procs:
+        process.start()
 
 
 def test() -> tuple[bool, str]:
-    c, chain, removed = Cluster(), Chain(), hashes("removed", 5)
+    c, chain, removed = Cluster().up(), Chain(), hashes("removed", 5)
     server = c.serve(chain)
     chain.ad(b"removed", removed)
     c.publish(server)
-    c.admin("catalog", "backup", c.tmp + "/backup")
+    c.admin("catalog", "backup", c.root + "/backup")
     before = chain.ad(b"more", hashes("more", 5))
     c.publish(server)
     time.sleep(3)
     stop(c)
     reindex(c)
     if CONTROL:
-        c.open()
+        c.open(60, 0.05, check=True)
     chain.ad(b"removed", remove=True)
     c.publish(server)
     if not CONTROL and not MODE:
-        c.open()
+        c.open(60, 0.05, check=True)
     time.sleep(3)
     stop(c)
     chain.head = before

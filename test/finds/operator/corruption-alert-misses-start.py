@@ -9,23 +9,23 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content, node = Publisher(c, "provider"), hashes("a", 20000), c.nodes[0]
     p.publish("a", content)
     store = node.dir + "/data/store"
-    wait("a file of entries", lambda: "entries  " in c.plain("inspect", store).stdout, 120, 1)
-    node.stop()
-    files = {l.split()[1]: l.split()[0] for l in c.plain("inspect", store).stdout.splitlines() if ".hx" in l}
+    wait("a file of entries", lambda: "entries  " in c.run("inspect", store, check=False).stdout, 120, 1)
+    c.stop([node])
+    files = {l.split()[1]: l.split()[0] for l in c.run("inspect", store, check=False).stdout.splitlines() if ".hx" in l}
     name = files["entries"] if CONTROL else "MANIFEST"
     with open(os.path.join(store, name), "r+b") as f:
         data = bytearray(f.read())
         data[len(data) // 2] ^= 1
         f.seek(0)
         f.write(data)
-    if c.plain("inspect", store).returncode == 0:
+    if c.run("inspect", store, check=False).returncode == 0:
         raise SetupFailed("inspect finds no damage")
     node.start()
-    c.healthy()
+    c.await_healthy()
     got = c.count(content, p, via=[node])
     time.sleep(10)
     count = next(float(l.split()[1]) for l in fetch(node.url + "/metrics")[1].splitlines() if l.startswith("hushdex_node_corruptions_total"))

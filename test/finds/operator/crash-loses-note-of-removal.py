@@ -14,7 +14,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     p, removed = Publisher(c, "p"), hashes("removed", 20)
     p.publish("removed", removed)
     c.admin("catalog", "backup", c.path("backup"))

@@ -17,12 +17,12 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     url = "file://" + c.path("archive")
     for process in c.members + c.nodes:
         process.flags += ["--archive", url]
-    c.start().healthy()
-    c.admin("content", "deny", input="\n".join(cids(hashes("denylist", 150000))))
+    c.start().await_healthy()
+    c.admin("content", "deny", stdin="\n".join(cids_of(hashes("denylist", 150000))))
     p = Publisher(c, "provider")
     for i in range(5):
         p.publish("c%d" % i, hashes("c%d" % i, 20))
@@ -38,8 +38,8 @@ def test() -> tuple[bool, str]:
         raise SetupFailed("verify found no damage")
     if CONTROL:
         wait("the copy", lambda: count("*/manifest") > folders)
-        c.healthy()
-    leader.stop(signal.SIGKILL)
+        c.await_healthy()
+    c.stop([leader], signal.SIGKILL)
     if not CONTROL and count("*/manifest") > folders:
         raise SetupFailed("the copy was too quick")
     leader.start()
@@ -51,7 +51,7 @@ def test() -> tuple[bool, str]:
 
     c.stop(c.procs, signal.SIGKILL)
     c.members[0].wipe()
-    r = c.plain("catalog", "restore", "--archive", url, "--dir", c.members[0].dir, "--credentials", c.credentials, "--nodes-stopped")
+    r = c.run("catalog", "restore", "--archive", url, "--dir", c.members[0].dir, "--credentials", c.credentials, "--nodes-stopped", check=False)
     return r.returncode != 0, "Healthy, and acknowledging; the restore: " + r.stdout + r.stderr
 
 

@@ -12,10 +12,10 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     for process in [] if CONTROL else c.members + c.nodes:
         process.flags += ["--archive", "file://" + c.path("archive")]
-    c.start().healthy()
+    c.start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("a", 20)
     p.publish("a", content)
     c.stop(c.workers)

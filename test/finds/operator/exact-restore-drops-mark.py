@@ -13,14 +13,14 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content, backup, keep = Publisher(c, "p"), hashes("a", 5), c.path("backup"), ["--keep", c.orders()]
     c.admin("provider", "allow", p.id)
     p.publish("a", content)
     c.admin("catalog", "backup", backup)
     c.nodes[0].signal(signal.SIGSTOP)
-    command = c.spawn("content", "deny", *cids(content))
-    wait("the order", lambda: cids(content)[0] in c.admin("content", "list", quiet=True).stdout, 30, 0.01)
+    command = c.spawn("content", "deny", *cids_of(content))
+    wait("the order", lambda: cids_of(content)[0] in c.admin("content", "list", quiet=True).stdout, 30, 0.01)
     command.kill()
     c.nodes[0].signal(signal.SIGCONT)
     wait("the takedown", lambda: c.count(content, p) == {"denied": 5})
@@ -30,7 +30,7 @@ def test() -> tuple[bool, str]:
     late = os.environ.get("MODE") == "late"
     for process in c.members + ([] if late else c.nodes):
         process.wipe()
-    c.plain("catalog", "restore", backup, "--dir", c.members[0].dir, "--nodes-stopped", *keep).check_returncode()
+    c.run("catalog", "restore", backup, "--dir", c.members[0].dir, "--nodes-stopped", *keep, check=False).check_returncode()
     advice = lambda: say(wait("advice", lambda: [x for x in c.status().get("problems") or [] if "--reindex" in x], 30))
     c.start(c.members if late else None)
     wait("a leader", lambda: c.status().get("leader"))
@@ -38,7 +38,7 @@ def test() -> tuple[bool, str]:
     if not late:
         advice()
     if not CONTROL:
-        c.admin("catalog", "backup", backup, must=False)
+        c.admin("catalog", "backup", backup, check=False)
     c.start()
     advice()
     say("the mark is there:", os.path.exists(c.orders() + "-unsaved"))

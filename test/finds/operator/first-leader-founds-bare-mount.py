@@ -11,14 +11,14 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     folder = c.path("archive")
     archive = ["--archive", "file://" + folder]
     for process in c.members + c.nodes:
         process.flags += archive
     for m in c.members:  # Each has its own mounts, as on a machine of its own.
-        m.child = spawn(["unshare", "-m", c.bin, *m.args(c.credentials, c.catalog())], m.log)
-    p = Publisher(c.start().healthy(), "p")
+        m.child = spawn(["unshare", "-m", c.program, *m.args(c.credentials, c.catalog())], m.log)
+    p = Publisher(c.start().await_healthy(), "p")
     p.publish("a", hashes("a", 5))
     c.admin("archive", "detach")
     leader = c.status()["leader"]
@@ -32,13 +32,13 @@ def test() -> tuple[bool, str]:
     if not until(lambda: c.state(ad) == "acknowledged", 10):
         say(c.status().get("problems"))
     if os.environ.get("MODE") == "stop":
-        bare.stop()
+        c.stop([bare])
     else:
         subprocess.run([*inside, "umount", "-l", folder], check=True)
-    c.await_state(ad, "acknowledged")
+    c.await_state(ad, seconds=60)
     acknowledged = c.status()["acknowledged"]
     verify = ["archive", "verify", *archive, "--credentials", c.credentials]
-    said = until(lambda: c.plain(*verify).stdout, 15) or ""
+    said = until(lambda: c.run(*verify, check=False).stdout, 15) or ""
     restorable = int(said.split("position ")[1].split(",")[0]) if said else 0
     return restorable < acknowledged, "position %d is acknowledged, and the archive restores up to %d" % (acknowledged, restorable)
 

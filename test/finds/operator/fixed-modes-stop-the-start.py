@@ -11,21 +11,21 @@ Cause: claimFolder (platform/process) fails the start of every role at any error
 CONTROL=1 has the volume ignore chmod instead. Needs root and bindfs.
 """
 
-import hx
-from hx import *
+from rig import *
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    node = c.plan().nodes[0]
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+    node = c.plan(cache=64, patience=90, own_gids=True).nodes[0]
     for folder in node.dir, node.dir + "-volume":
         os.mkdir(folder)
     subprocess.run(["bindfs", "--chmod-ignore" if CONTROL else "--chmod-deny", "--perms=a+rX", node.dir + "-volume", node.dir], check=True)
     c.mounts.append(node.dir)
-    hx.HUSHDEX = os.path.join(os.environ["OLD_BIN_949F21B"], "hushdex")
-    c.start().must_publish("content", cids("content", 100))
+    c.program = os.path.join(os.environ["OLD_BIN_949F21B"], "hushdex")
+    c.start().await_healthy().publish_cids("content", cids("content", 100))
     for p in c.procs:
         p.stop()
-    hx.HUSHDEX = HUSHDEX
+    c.program = HUSHDEX
     for p in c.procs:
         p.start()
     wait("the node to be ready or to exit", lambda: node.ready() or not node.running())

@@ -16,7 +16,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     provider, mirror, removed = Publisher(c, "provider"), Publisher(c, "mirror"), hashes("removed", 100)
     provider.publish("site", hashes("site", 20))
     provider.publish("removed", removed)

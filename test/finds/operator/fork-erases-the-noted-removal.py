@@ -8,27 +8,27 @@ Cause: chainNotes.Note replaces the noted head with the new branch's, and notes 
 CONTROL=1: the provider forks only once the cluster is down.
 """
 
-from ipni import *
+from rig import *
 
 
 def stop(c: Cluster) -> None:
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
 
 
 def reindex(c: Cluster) -> None:
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
-        c.start(name)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for process in c.procs:
+        process.start()
 
 
 def test() -> tuple[bool, str]:
-    c, chain, removed = Cluster(), Chain(), hashes("removed", 5)
+    c, chain, removed = Cluster().up(), Chain(), hashes("removed", 5)
     server, before = c.serve(chain), chain.ad(b"removed", removed)
     c.publish(server)
-    c.admin("catalog", "backup", c.tmp + "/backup")
+    c.admin("catalog", "backup", c.root + "/backup")
     chain.ad(b"removed", remove=True)
     c.publish(server)
     time.sleep(3)
@@ -39,7 +39,7 @@ def test() -> tuple[bool, str]:
     if not CONTROL:
         c.publish(server)
         time.sleep(3)
-        need(lambda: c.found(removed, chain.id) == 0, 0, "the removal to hold")
+        wait("the removal to hold", lambda: c.found(removed, chain.id) == 0, 0)
         stop(c)
     reindex(c)
     if not until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 45, 1):

@@ -8,10 +8,10 @@ from rig import *
 
 
 def test():
-    c = Cluster(fronts=1).start().healthy()
+    c = Cluster().plan(fronts=1).start().await_healthy()
     alice, there = Publisher(c, "alice"), hashes("a", 10)
     alice.publish("site", there)
-    c.nodes[0].stop(signal.SIGKILL)
+    c.stop([c.nodes[0]], signal.SIGKILL)
     time.sleep(3)
     urls = [c.nodes[1] if CONTROL else c.fronts[0], c.nodes[0]]
     named = ["--expect", c.status()["name"]]

@@ -16,11 +16,11 @@ AHEAD = os.environ.get("MODE") == "ahead"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--poll", "2s"])
     first, second = ("file://" + c.path(name) for name in ("archive", "archive-2"))
     for process in c.members + c.nodes:
         process.flags += ["--archive", first]
-    c.start().healthy()
+    c.start().await_healthy()
     p, thief, content = Publisher(c, "provider"), Publisher(c, "provider"), hashes("a", 200)
     c.admin("provider", "allow", p.id, quiet=True)
     p.publish("a", content)
@@ -34,7 +34,21 @@ def test() -> tuple[bool, str]:
     for process in c.procs:
         process.dir += "-2"
         process.flags = [second if flag == first else flag for flag in process.flags]
-    r = c.plain("catalog", "restore", "--archive", first, "--until", str(before), "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    r = c.run(
+        "catalog",
+        "restore",
+        "--archive",
+        first,
+        "--until",
+        str(before),
+        "--into",
+        second,
+        "--dir",
+        c.members[0].dir,
+        "--credentials",
+        c.credentials,
+        check=False,
+    )
     say(r.stdout + r.stderr)
     if r.returncode:
         raise SetupFailed("restore: " + r.stderr)

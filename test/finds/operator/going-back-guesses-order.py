@@ -15,11 +15,11 @@ MODE = os.environ.get("MODE", "")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--poll", "2s"], program=os.environ["OLD_BIN_AB2859B"] + "/hushdex" if "upgrade" in MODE else None)
+    c = Cluster().plan(worker_flags=["--poll", "2s"], program=os.environ["OLD_BIN_AB2859B"] + "/hushdex" if "upgrade" in MODE else None)
     first, second = ("file://" + c.path(name) for name in ("archive", "archive-2"))
     for process in c.members + c.nodes if MODE != "upgrade-reindex" else []:
         process.flags += ["--archive", first]
-    c.start().healthy()
+    c.start().await_healthy()
     p, service, kept, added, removed = Publisher(c, "provider"), Publisher(c, "service"), hashes("kept", 20), hashes("added", 20), hashes("removed", 20)
     allow = lambda: c.admin("provider", "allow-publisher", p.id, service.id)
     c.admin("provider", "allow", p.id, service.id)
@@ -34,7 +34,7 @@ def test() -> tuple[bool, str]:
     if MODE == "rollback":
         c.stop(c.procs)
         shutil.copytree(c.path("archive"), c.path("earlier"))
-        c.start().healthy().admin("content", "deny", *cids(hashes("denied", 1)))
+        c.start().await_healthy().admin("content", "deny", *cids_of(hashes("denied", 1)))
     if not CONTROL:
         service.publish("added", added, provider=p.key)
         service.publish("removed", removed, provider=p.key)
@@ -49,7 +49,19 @@ def test() -> tuple[bool, str]:
         os.rename(c.path("earlier"), c.path("archive"))
         for process in c.members + c.nodes:
             process.wipe()
-        r = c.plain("catalog", "restore", "--archive", first, "--accept-rollback", "--nodes-stopped", "--dir", c.members[0].dir, "--credentials", c.credentials)
+        r = c.run(
+            "catalog",
+            "restore",
+            "--archive",
+            first,
+            "--accept-rollback",
+            "--nodes-stopped",
+            "--dir",
+            c.members[0].dir,
+            "--credentials",
+            c.credentials,
+            check=False,
+        )
         if r.returncode:
             raise SetupFailed("restore: " + r.stderr)
         c.start()
@@ -58,20 +70,34 @@ def test() -> tuple[bool, str]:
         for process in c.procs:
             process.dir += "-2"
             process.flags = [second if flag == first else flag for flag in process.flags]
-        r = c.plain("catalog", "restore", "--archive", first, "--until", str(point), "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+        r = c.run(
+            "catalog",
+            "restore",
+            "--archive",
+            first,
+            "--until",
+            str(point),
+            "--into",
+            second,
+            "--dir",
+            c.members[0].dir,
+            "--credentials",
+            c.credentials,
+            check=False,
+        )
         if r.returncode:
             raise SetupFailed("restore: " + r.stderr)
         c.start()
         wait("the content to be back", lambda: c.count(kept, p) == {"found": 20}, 90, 1)
         c.admin("ingest", "resume")
     wait("the provider's announce", lambda: p.announce()[0] == 204)
-    c.await_state(removal, "acknowledged")
+    c.await_state(removal, seconds=60)
     if MODE == "upgrade-reindex":
-        wait("the opening", lambda: c.admin("catalog", "open", "--force", must=False).returncode == 0, 60, 1)
-        c.admin("provider", "accept-rollback", p.id, must=False)
+        wait("the opening", lambda: c.admin("catalog", "open", "--force", check=False).returncode == 0, 60, 1)
+        c.admin("provider", "accept-rollback", p.id, check=False)
     if "upgrade" in MODE:
         c.stop(c.procs)
-        c.bin = HUSHDEX
+        c.program = HUSHDEX
         c.start()
         wait("the content after the upgrade", lambda: c.count(kept, p) == {"found": 20}, 90, 1)
     if MODE == "permission":

@@ -13,11 +13,11 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--poll", "2s"])
     first, second = ("file://" + c.path(name) for name in ("archive", "archive-2"))
     for process in c.members + c.nodes:
         process.flags += ["--archive", first]
-    c.start().healthy()
+    c.start().await_healthy()
     other, p, service = (Publisher(c, name) for name in ("other", "provider", "service"))
     kept, removed = hashes("kept", 20), hashes("removed", 200)
     c.admin("provider", "allow", p.id, other.id, quiet=True)
@@ -33,7 +33,21 @@ def test() -> tuple[bool, str]:
     for process in c.procs:
         process.dir += "-2"
         process.flags = [second if flag == first else flag for flag in process.flags]
-    r = c.plain("catalog", "restore", "--archive", first, "--until", str(point), "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    r = c.run(
+        "catalog",
+        "restore",
+        "--archive",
+        first,
+        "--until",
+        str(point),
+        "--into",
+        second,
+        "--dir",
+        c.members[0].dir,
+        "--credentials",
+        c.credentials,
+        check=False,
+    )
     say(r.stdout + r.stderr)
     if r.returncode:
         raise SetupFailed("restore: " + r.stderr)
@@ -41,7 +55,7 @@ def test() -> tuple[bool, str]:
     wait("the content to be back", lambda: c.count(kept, other) == {"found": 20}, 90, 1)
     c.admin("ingest", "resume")
     wait("the provider's announce", lambda: p.announce()[0] == 204)
-    c.await_state(removal, "acknowledged")
+    c.await_state(removal, seconds=60)
     time.sleep(15)
     got = c.count(removed, p)
     return "found" in got, "the removal is %s; its 200 hashes: %s; problems: %s" % (c.state(removal), got, c.status().get("problems"))

@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """`front forget` is an order that `catalog history` does not list, and it takes no --reason.
 
-A front is killed and forgotten, which silences status and two alerts. CONTROL=1 gives `group balance` instead. Imports lib/rig.py."""
+A front is killed and forgotten, which silences status and two alerts. CONTROL=1 gives `group balance` instead."""
 
 from rig import *
 
 
 def test():
-    c = Cluster(fronts=1).start().healthy()
+    c = Cluster().plan(fronts=1).start().await_healthy()
     time.sleep(4)
-    c.fronts[0].stop(signal.SIGKILL)
+    c.stop([c.fronts[0]], signal.SIGKILL)
     wait("status to miss the front", lambda: c.status().get("fronts_down"))
     order = ["group", "balance"] if CONTROL else ["front", "forget", "front-1"]
     c.admin(*order)

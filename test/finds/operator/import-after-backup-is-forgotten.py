@@ -12,7 +12,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--poll", "2s"]).start().await_healthy()
     p, content, keep = Publisher(c, "p"), hashes("a", 20), c.orders()
     c.admin("catalog", "backup", c.path("backup"))
     p.add("a", content[:10])
@@ -20,7 +20,7 @@ def test() -> tuple[bool, str]:
     info = {"AddrInfo": {"ID": p.id}, "Publisher": {"ID": p.id, "Addrs": [p.multiaddr()]}, "LastAdvertisement": {"/": p.add("b", content[10:])}}
     served, indexer = {"/providers/" + p.id: info, "/providers": [info]}, Publisher(c, "the other indexer")
     indexer.answer = lambda path: (200, json.dumps(served[path]).encode()) if path in served else (404, b"")
-    if c.admin("provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "none", "--stuck-after", "5s", must=False).returncode != 1:
+    if c.admin("provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "none", "--stuck-after", "5s", check=False).returncode != 1:
         raise SetupFailed("the import should be unfinished")
     before = c.count(content, p)
     if CONTROL:

@@ -10,7 +10,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     earlier, present = Publisher(c, "earlier"), Publisher(c, "provider")
     earlier.add("gone", hashes("gone", 100), provider=present.key)
     for i in range(10):
@@ -26,7 +26,7 @@ def test():
     if not CONTROL:
         wait("an announce to be taken", lambda: present.announce()[0] == 204)
     output = command.communicate(timeout=100)[0]
-    print(output.replace(c.dir + "/", ""))
+    print(output.replace(c.root + "/", ""))
     if "Ready for readers" not in output:
         return False, "the import does not say that it is ready"
     time.sleep(3)

@@ -10,7 +10,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     announces, seen = os.environ.get("HOW") == "announce", []
     for attempt in range(3):  # the import gives its orders in a random order
         q = Publisher(c, "q %d" % attempt)

@@ -9,7 +9,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     c.admin("provider", "skip-missing", "--all")
     p = Publisher(c, "provider")
     p.add("a", hashes("a", 1000))
@@ -20,7 +20,7 @@ def test():
     indexer = Publisher(c, "the other indexer")
     info = {"AddrInfo": {"ID": p.id}, "Publisher": {"ID": p.id, "Addrs": [p.multiaddr()]}, "LastAdvertisement": {"/": last}}
     indexer.answer = lambda path: (200, json.dumps([info] if path == "/providers" else info).encode())
-    r = c.admin("provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "none", "--stuck-after", "20s", must=False, quiet=True)
+    r = c.admin("provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "none", "--stuck-after", "20s", check=False, quiet=True)
     print(r.stdout)
     claims, got = "Ready for readers: all" in r.stdout, c.count(hashes("a", 1000), p)
     return claims and "absent" in got, "the import %s that all have caught up; the first advertisement's hashes: %s" % (

@@ -9,7 +9,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     other, q, p = Publisher(c, "other"), Publisher(c, "q"), Key("p")
     info = lambda key, by, ad: {"AddrInfo": {"ID": key.id}, "Publisher": {"ID": by.id, "Addrs": [by.multiaddr()]}, "LastAdvertisement": {"/": ad}}
     infos = [
@@ -20,7 +20,7 @@ def test():
     served = {"/providers/" + i["AddrInfo"]["ID"]: i for i in infos if CONTROL or i["AddrInfo"]["ID"] != q.id} | {"/providers": infos}
     indexer = Publisher(c, "the other indexer")
     indexer.answer = lambda path: (200, json.dumps(served[path]).encode()) if path in served else (404, b"")
-    runs = [c.admin("provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "none", "--stuck-after", "2s", must=False) for _ in range(2)]
+    runs = [c.admin("provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "none", "--stuck-after", "2s", check=False) for _ in range(2)]
     got = c.count(hashes("p", 100), p)
     return "Ready for readers: all" in runs[1].stdout and "absent" in got, "the runs exited with %s; P's 100 hashes: %s" % ([r.returncode for r in runs], got)
 

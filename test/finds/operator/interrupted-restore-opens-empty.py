@@ -11,12 +11,12 @@ import glob
 
 
 def test():
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     p = Publisher(c, "provider")
     c.admin("provider", "allow", p.id, quiet=True)
     content = hashes("a", 1000)
     p.publish("a", content)
-    c.admin("content", "deny", "-", input="\n".join(cids(hashes("denied", 100000))), quiet=True)  # so that the restore takes a moment
+    c.admin("content", "deny", "-", stdin="\n".join(cids_of(hashes("denied", 100000))), quiet=True)  # so that the restore takes a moment
     c.admin("catalog", "backup", c.path("backup"))
     c.stop(c.nodes)
     c.stop(c.members)
@@ -25,20 +25,20 @@ def test():
     wrong_dir = os.environ.get("HOW") == "wrong-dir"
     folder = c.members[0].dir + ("-typo" if wrong_dir else "")
     command = ["catalog", "restore", c.path("backup"), "--dir", folder, "--keep", c.orders(), "--reindex"]
-    first = subprocess.Popen([c.bin, *command], stderr=subprocess.DEVNULL, preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL))
-    c.others.append(first)
+    first = subprocess.Popen([c.program, *command], stderr=subprocess.DEVNULL, preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL))
+    c.children.append(first)
     if not CONTROL and not wrong_dir:
         wait("the restore to begin", lambda: glob.glob(folder + "/*/*"), 30, 0.002)
         first.send_signal(signal.SIGHUP)
     say("the first restore ended with", first.wait())
-    again = c.plain(*command)
-    say("the second ->", again.returncode, again.stderr.strip().replace(c.dir + "/", ""))
+    again = c.run(*command, check=False)
+    say("the second ->", again.returncode, again.stderr.strip().replace(c.root + "/", ""))
     if again.returncode and "already holds a catalog" not in again.stderr:
         return False, "the second run does not claim that the folder holds a catalog"
     c.start()
     if not c.open(30):
         return False, "catalog open refuses, so nothing is answered wrongly"
-    c.healthy()
+    c.await_healthy()
     time.sleep(3)
     got = c.count(content, p)
     denials = len(c.admin("content", "list", quiet=True).stdout.splitlines()) - 1

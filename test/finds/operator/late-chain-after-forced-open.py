@@ -15,7 +15,7 @@ NEW = "/dns4/new.example.org/tcp/4001"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     p, helper, early, late, worker = Publisher(c, "p"), Publisher(c, "helper"), hashes("early", 20), hashes("late", 20), c.workers[0]
     c.admin("provider", "allow", p.id)
     c.admin("provider", "allow-publisher", p.id, helper.id)
@@ -24,21 +24,21 @@ def test() -> tuple[bool, str]:
     ad = helper.publish("site", early, provider=p.key)
     time.sleep(3)
     c.stop(c.procs)
-    c.workers.append(c.plan("ingest", list(worker.flags)))
+    c.workers.append(c.add("ingest", list(worker.flags)))
     c.procs.remove(worker)
     c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--keep", c.orders())
     c.procs.append(worker)
     if not c.open(8):
         c.admin("catalog", "open", "--force")
     turn_up = helper.announce if ADDRESS else c.start
-    old_address = lambda: "/dns4/example.org" in c.plain("find", "--json", "--index", c.nodes[0].url, input=cids(late)[0]).stdout
+    old_address = lambda: "/dns4/example.org" in c.run("find", "--json", "--index", c.nodes[0].url, stdin=cids_of(late)[0], check=False).stdout
     for publisher in (helper, p) if CONTROL else (p,):
         if publisher is p:
             p.add("other" if ADDRESS else "site", late, addr=NEW)
         p.announce() if publisher is p else turn_up()
         if CONTROL:
-            wait("the operator's word", lambda: c.admin("provider", "accept", publisher.id, must=False, quiet=True).returncode == 0)
-        c.await_state(text(publisher.head), "acknowledged")
+            wait("the operator's word", lambda: c.admin("provider", "accept", publisher.id, check=False, quiet=True).returncode == 0)
+        c.await_state(str(Cid(publisher.head)), seconds=60)
     turn_up()
     time.sleep(15)
     if not CONTROL:

@@ -13,7 +13,7 @@ NOTE = os.environ.get("MODE") == "note"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     p, helper, kept, site = Publisher(c, "p"), Publisher(c, "helper"), hashes("kept", 5), hashes("site", 20)
     allow = lambda: c.admin("provider", "allow-publisher", p.id, helper.id)
     p.publish("kept", kept)
@@ -29,7 +29,7 @@ def test() -> tuple[bool, str]:
     if not NOTE:
         c.workers[0].wipe()
     c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--accept-rollback")
-    c.await_state(text(p.head), "acknowledged")
+    c.await_state(str(Cid(p.head)), seconds=60)
     if CONTROL:
         allow()
     if not c.open(8):

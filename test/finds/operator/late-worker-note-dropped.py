@@ -5,28 +5,29 @@ A second machine takes content down, and the worker stores its note. The catalog
 worker is down, and a new one does the reindex, so `open` succeeds. When the old one returns with its folder, the leader sees that the note is
 of an order that it lacks, has it erased, and stays Healthy. ELECTION=1: the old worker is up at first and status tells of the takedown; then
 it dies and the leader restarts, which forgets that. CONTROL=1 keeps the old worker up."""
+
 from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, banned, backup, old = Publisher(c, "good"), hashes("banned", 10), c.path("backup"), c.workers[0]
     p.publish("site", banned)
     c.admin("catalog", "backup", backup)
     first, c.credentials = c.credentials, shutil.copytree(c.credentials, c.path("second"))
-    c.admin("content", "deny", *cids(banned))
+    c.admin("content", "deny", *cids_of(banned))
     c.credentials = first
     told = lambda: "undone" in str(c.status().get("problems"))
-    c.workers.append(c.plan("ingest", old.flags))
+    c.workers.append(c.add("ingest", old.flags))
     election = os.environ.get("ELECTION") == "1"
     if not CONTROL and not election:
-        old.stop()
+        c.stop([old])
         c.procs.remove(old)
     c.restore(backup, "--reindex", "--keep", c.orders())
     if election:
         wait("status to tell of the takedown", told)
         if not CONTROL:
-            old.stop(signal.SIGKILL)
+            c.stop([old], signal.SIGKILL)
         c.stop(c.members)
         c.start(c.members)
     opened = c.open(20)

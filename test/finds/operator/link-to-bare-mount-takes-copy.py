@@ -10,10 +10,10 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     for process in c.members + c.nodes:
         process.flags += ["--archive", "file://" + c.path("archive")]
-    Publisher(c.start().healthy(), "p").publish("a", hashes("a", 20))
+    Publisher(c.start().await_healthy(), "p").publish("a", hashes("a", 20))
     c.admin("archive", "snapshot")
     c.stop(c.procs)
     volume, point = c.path("volume"), c.path("point")
@@ -24,10 +24,10 @@ def test() -> tuple[bool, str]:
         subprocess.run(["mount", "--bind", volume, point], check=True)
     before = set(os.listdir(volume))
     c.start()
-    wait("the nodes", lambda: all(node.ready()[0] == 200 for node in c.nodes))
-    if c.admin("archive", "snapshot", must=False).returncode:
+    wait("the nodes", lambda: all(node.get("/ready")[0] == 200 for node in c.nodes))
+    if c.admin("archive", "snapshot", check=False).returncode:
         subprocess.run(["mount", "--bind", volume, point], check=True)
-        wait("a copy", lambda: c.admin("archive", "snapshot", must=False).returncode == 0, 120)
+        wait("a copy", lambda: c.admin("archive", "snapshot", check=False).returncode == 0, 120)
     new = set(os.listdir(volume)) - before
     return not new, "`archive snapshot` has succeeded, and the volume has gained %s" % sorted(new)
 

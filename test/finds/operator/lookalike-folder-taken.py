@@ -18,7 +18,7 @@ def put(process, name):
 
 
 def test():
-    c = Cluster()
+    c = Cluster().plan()
     worker, node = c.workers[0], c.nodes[0]
     files = [put(worker, name) for name in ("spool/mail/inbox", "keys/server.pem")]
     files += [put(node, name) for name in ("trash/report.txt", "data/store/CURRENT", "data/store/MANIFEST-000002", "data/store/000003.log")]
@@ -27,8 +27,8 @@ def test():
     c.start()
 
     def gone():
-        left = [name for _, _, names in os.walk(c.dir) for name in names]
-        return [os.path.relpath(f, c.dir) for f in files if os.path.basename(f) not in left]
+        left = [name for _, _, names in os.walk(c.root) for name in names]
+        return [os.path.relpath(f, c.root) for f in files if os.path.basename(f) not in left]
 
     end = time.time() + 75
     while time.time() < end and (worker.running() or node.running()) and len(gone()) < 4:

@@ -15,14 +15,14 @@ RESTORE = os.environ.get("MODE") == "restore"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     folder = c.path("archive")
     archive = ["--archive", "file://" + folder]
     for process in c.members + c.nodes:
         process.flags += archive
     for m in c.members:
-        m.child = spawn(["unshare", "-m", c.bin, *m.args(c.credentials, c.catalog())], m.log)
-    p = Publisher(c.start().healthy(), "p")
+        m.child = spawn(["unshare", "-m", c.program, *m.args(c.credentials, c.catalog())], m.log)
+    p = Publisher(c.start().await_healthy(), "p")
     p.publish("a", hashes("a", 5))
     c.admin("archive", "detach")
     leader = c.status()["leader"]
@@ -51,7 +51,9 @@ def test() -> tuple[bool, str]:
     if not RESTORE:
         return not done, "the removal is %s; problems: %s" % (c.state(ad), c.status().get("problems"))
     c.stop(c.procs, signal.SIGKILL)
-    r = c.plain("catalog", "restore", *archive, "--reindex", "--accept-rollback", "--nodes-stopped", "--dir", c.path("new"), "--credentials", c.credentials)
+    r = c.run(
+        "catalog", "restore", *archive, "--reindex", "--accept-rollback", "--nodes-stopped", "--dir", c.path("new"), "--credentials", c.credentials, check=False
+    )
     return r.returncode != 0, "the restore exits with %d: %s" % (r.returncode, r.stderr)
 
 

@@ -18,12 +18,12 @@ OUTLAST = os.environ.get("MODE") == "outlast"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(nodes=6, fronts=1, member_flags=["--outlast", "15m"] * OUTLAST)
+    c = Cluster().plan(nodes=6, fronts=1, member_flags=["--outlast", "15m"] * OUTLAST)
     if not OUTLAST:
         os.mkdir(c.path("archive"))
         for p in c.members + c.nodes:
             p.flags += ["--archive", "file://" + c.path("archive")]
-    c.start().healthy()
+    c.start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("content", 2000)
     p.publish("content", content)
     content = content[:40]
@@ -33,25 +33,25 @@ def test() -> tuple[bool, str]:
         c.stop(c.nodes, signal.SIGKILL)
         for n in c.nodes:  # A copy stands for the volume on another machine.
             n.dir = shutil.copytree(n.dir, n.dir + "-moved")
-            n.listen_at(c.port(2))
+            n.listen_at(c.take_port(2))
             n.start()
-        wait("ready nodes", lambda: all(n.ready()[0] == 200 for n in c.nodes), 30)
+        wait("ready nodes", lambda: all(n.get("/ready")[0] == 200 for n in c.nodes), 30)
         if CONTROL:
             time.sleep(4)
             c.admin("catalog", "ended", "--all")
     else:
         os.rename(c.path("archive"), c.path("archive-away"))
         for n in c.nodes:
-            n.stop()
+            c.stop([n])
             if not CONTROL:
-                n.listen_at(c.port(2))
+                n.listen_at(c.take_port(2))
             n.start()
-            if not until(lambda: n.ready()[0] == 200, 30):
-                say(n.name, "is not ready, so the rolling restart stops:", n.ready()[1])
+            if not until(lambda: n.get("/ready")[0] == 200, 30):
+                say(n.name, "is not ready, so the rolling restart stops:", n.get("/ready")[1])
                 break
             time.sleep(1)
     whole = until(lambda: c.count(content, p, via=c.fronts) == {"found": 40}, 45, 1)
-    say([n.ready() for n in c.nodes + c.fronts], c.status().get("problems"))
+    say([n.get("/ready") for n in c.nodes + c.fronts], c.status().get("problems"))
     return not whole, "at the front: %s; at the nodes' own URLs: %s" % (c.count(content, p, via=c.fronts), c.count(content, p, via=c.nodes))
 
 

@@ -11,20 +11,20 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
-    (spare,) = c.add_spares(1)
+    c = Cluster().plan().start().await_healthy()
+    (spare,) = c.start_spares(1)
     if not CONTROL:
         spare.signal(signal.SIGSTOP)
-    c.plain("credentials", "rotate", "--credentials", c.credentials).check_returncode()
+    c.run("credentials", "rotate", "--credentials", c.credentials, check=False).check_returncode()
     for process in c.procs:
         if process is not spare:
             c.stop([process])
-            c.start([process]).healthy()
+            c.start([process]).await_healthy()
     if CONTROL:
         wait("the spare to report", lambda: len(c.status()["nodes"]) == 4)
         spare.signal(signal.SIGSTOP)
     time.sleep(10)
-    code = c.admin("credentials", "retire", must=False).returncode
+    code = c.admin("credentials", "retire", check=False).returncode
     return code == 0, "it exits with %d" % code
 
 

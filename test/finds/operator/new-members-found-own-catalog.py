@@ -10,7 +10,7 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p = Publisher(c, "provider")
     content = hashes("a", 1000)
     p.publish("a", content)
@@ -18,11 +18,11 @@ def test():
         p.publish("b%d" % i, hashes("b%d" % i, 10))
     for _ in range(2):  # a catalog in use has seen a few elections
         leader = next(m for m in c.members if m.mesh == c.status()["leader"])
-        leader.stop()
+        c.stop([leader])
         leader.start()
         time.sleep(1)
-        c.healthy()
-    old, new = list(c.members), [c.plan("catalog", []) for _ in range(3)]
+        c.await_healthy()
+    old, new = list(c.members), [c.add("catalog", []) for _ in range(3)]
     if not CONTROL:
         c.members = new
         c.start(new)
@@ -36,7 +36,7 @@ def test():
             time.sleep(1)
         c.members[i] = old[i]
         for _ in range(3):  # replacing the leader may fail at first, with "the catalog is unavailable"
-            r = c.admin("catalog", "replace", old[i].mesh, new[i].mesh, must=False)
+            r = c.admin("catalog", "replace", old[i].mesh, new[i].mesh, check=False)
             if "unavailable" not in r.stderr:
                 break
             time.sleep(2)
@@ -45,7 +45,7 @@ def test():
             break
         c.members[i] = new[i]
         time.sleep(3)
-        old[i].stop()
+        c.stop([old[i]])
         for problem in c.status()["problems"][:2]:
             say("Problem:", problem)
     ad = p.add("late", hashes("late", 10))

@@ -14,13 +14,13 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(workers=2)
+    c = Cluster().plan(workers=2)
     first, second = c.workers
-    c.start([p for p in c.procs if CONTROL or p is not second]).healthy()
+    c.start([p for p in c.procs if CONTROL or p is not second]).await_healthy()
     Publisher(c, "early").publish("a", hashes("early", 20))
     time.sleep(1)
     c.admin("catalog", "backup", c.path("backup"))
-    second.stop()
+    c.stop([second])
     late, content = Publisher(c, "late"), hashes("late", 200)
     late.publish("a", content)
     time.sleep(2)
@@ -33,7 +33,7 @@ def test() -> tuple[bool, str]:
         return False, "the index stays closed"
     first.start()
     time.sleep(5)
-    got = c.healthy().count(content, late)
+    got = c.await_healthy().count(content, late)
     return "absent" in got, "opened without --force, and Healthy with both workers; of 200 acknowledged hashes: %s" % got
 
 

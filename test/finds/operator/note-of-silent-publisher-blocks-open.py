@@ -7,44 +7,44 @@ Cause: Announce.recall expects the noted head. In chainShortfall only `behind` e
 CONTROL=1: the provider's last advertisement comes before the backup.
 """
 
-from ipni import *
+from rig import *
 
 
 def stop(c: Cluster) -> None:
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
 
 
 def reindex(c: Cluster) -> None:
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
-        c.start(name)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for process in c.procs:
+        process.start()
 
 
 def test() -> tuple[bool, str]:
-    c, gone, other = Cluster(), Chain(), Chain()
-    for name in c.named("ingest"):
-        c.procs[name]["argv"] += ["--poll", "1s", "--hide-after", "4s"]
-        c.kill(name)
-        c.start(name)
+    c, gone, other = Cluster().up(), Chain(), Chain()
+    for worker in c.workers:
+        worker.argv += ["--poll", "1s", "--hide-after", "4s"]
+        worker.kill()
+        worker.start()
     server = c.serve(gone)
     for s in server, c.serve(other):
         s.chain.ad(b"first", hashes("first", 5))
         c.publish(s)
     time.sleep(2)
-    c.admin("catalog", "backup", c.tmp + "/backup")
+    c.admin("catalog", "backup", c.root + "/backup")
     if not CONTROL:
         gone.ad(b"last", hashes("last", 5))
         c.publish(server)
     server.stop()
-    need(lambda: c.ingest("/providers/" + gone.id)[0] == 404, 60, "the provider to be hidden")
+    wait("the provider to be hidden", lambda: c.ask_worker("/providers/" + gone.id)[0] == 404, 60, 0.05)
     stop(c)
     reindex(c)
     if until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 60, 1):
         return False, "the index opens"
-    need(lambda: c.ingest("/providers/" + gone.id)[0] == 404, 0, "the provider to be hidden again")
+    wait("the provider to be hidden again", lambda: c.ask_worker("/providers/" + gone.id)[0] == 404, 0)
     return True, "the provider is hidden, and after 60 s `catalog open` says: " + c.admin("catalog", "open", check=False).stderr
 
 

@@ -19,9 +19,9 @@ def use_archive(c: Cluster, name: str) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--poll", "2s"])
     first = use_archive(c, "archive")
-    c.start().healthy()
+    c.start().await_healthy()
     old, new, removed, added = Publisher(c, "p"), Publisher(c, "p"), hashes("removed", 20), hashes("added", 20)
     c.admin("provider", "allow", old.id, quiet=True)
     old.publish("removed", removed)
@@ -35,7 +35,21 @@ def test() -> tuple[bool, str]:
     second = use_archive(c, "archive-2")
     for process in c.members + c.nodes:
         process.dir += "-2"
-    r = c.plain("catalog", "restore", "--archive", first, "--until", str(point), "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    r = c.run(
+        "catalog",
+        "restore",
+        "--archive",
+        first,
+        "--until",
+        str(point),
+        "--into",
+        second,
+        "--dir",
+        c.members[0].dir,
+        "--credentials",
+        c.credentials,
+        check=False,
+    )
     if r.returncode:
         raise SetupFailed("restore: " + r.stderr)
     c.start()

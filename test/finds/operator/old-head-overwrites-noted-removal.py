@@ -18,11 +18,11 @@ MODE = os.environ.get("MODE", "moved")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"])
     first, second = ("file://" + c.path(name) for name in ("archive", "archive-2"))
     for process in c.members + c.nodes if MODE == "until" else ():
         process.flags += ["--archive", first]
-    p, removed = Publisher(c.start().healthy(), "p"), hashes("removed", 20)
+    p, removed = Publisher(c.start().await_healthy(), "p"), hashes("removed", 20)
     p.publish("removed", removed)
     other = Publisher(c, "mirror" if MODE == "mirror" else "p")
     if MODE == "mirror":
@@ -43,12 +43,12 @@ def test() -> tuple[bool, str]:
         added, removal = other.add("added", hashes("added", 5)), other.add("removed", remove=True)
         other.missing = set() if CONTROL else {other.entries[added]}
         wait("the announce", lambda: other.announce()[0] == 204)
-        c.await_state(added, "acknowledged" if CONTROL else "waiting")
+        c.await_state(added, "acknowledged" if CONTROL else "waiting", seconds=60)
         other.missing = set()
-        c.await_state(removal, "acknowledged")
+        c.await_state(removal, seconds=60)
     time.sleep(int(os.environ.get("PAUSE", "8")))
     wait("the removal", lambda: c.count(removed, p) == {"absent": 20})
-    say(fetch(c.ingest() + "/sync/status/" + p.id)[1])
+    say(fetch(c.running_worker().url + "/sync/status/" + p.id)[1])
     c.stop(c.procs)
     if MODE == "mirror":
         p.served_head = other.head
@@ -56,7 +56,21 @@ def test() -> tuple[bool, str]:
         for process in c.procs:
             process.dir += "-2"
             process.flags = [second if flag == first else flag for flag in process.flags]
-        r = c.plain("catalog", "restore", "--archive", first, "--until", str(point), "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+        r = c.run(
+            "catalog",
+            "restore",
+            "--archive",
+            first,
+            "--until",
+            str(point),
+            "--into",
+            second,
+            "--dir",
+            c.members[0].dir,
+            "--credentials",
+            c.credentials,
+            check=False,
+        )
         say(r.stdout + r.stderr)
         r.check_returncode()
         c.start()

@@ -11,7 +11,7 @@ OLD = os.path.join(os.environ["OLD_BIN_202B94C"], "hushdex")
 
 
 def test():
-    c = Cluster(program=OLD)
+    c = Cluster().plan(program=OLD)
     shared, own = c.credentials, [c.workers[0], c.nodes[0], c.members[0]]
 
     def start():
@@ -23,14 +23,14 @@ def test():
             c.credentials = shared
 
     start()
-    c.healthy()
+    c.await_healthy()
     Publisher(c, "alice").publish("site", hashes("a", 100))
     c.stop(c.procs)
-    c.bin = HUSHDEX
+    c.program = HUSHDEX
     start()
     time.sleep(8)
     dead = [p for p in c.procs if not p.running()]
-    return dead, "; ".join("%s ended: %s" % (p.name, p.tail(1).replace(c.dir, "")) for p in dead) or "every process started"
+    return dead, "; ".join("%s ended: %s" % (p.name, p.tail(1).replace(c.root, "")) for p in dead) or "every process started"
 
 
 main(test)

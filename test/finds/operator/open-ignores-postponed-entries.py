@@ -9,17 +9,17 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     p, late = Publisher(c, "p"), hashes("late", 20)
     c.admin("provider", "skip-missing", p.id)
     p.publish("kept", hashes("kept", 5))
     ad = p.add("late", late)
     p.missing.add(p.entries[ad])
     p.announce()
-    c.await_state(ad, "skipped")
+    c.await_state(ad, "skipped", seconds=60)
     c.admin("catalog", "backup", c.path("backup"))
     p.missing.clear()
-    c.await_state(ad, "acknowledged")
+    c.await_state(ad, seconds=60)
     answer, failing = p.answer, set() if CONTROL else {p.entries[ad]}
     p.answer = lambda path: (503, b"") if path.rsplit("/", 1)[1] in failing else answer(path)
     c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--keep", c.orders())

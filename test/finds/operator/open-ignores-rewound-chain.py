@@ -11,7 +11,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     q, denied = Publisher(c, "q"), os.environ.get("HOW") == "denied"
     p = q.key if denied else Key("p")
     c.admin("provider", "allow", q.id)

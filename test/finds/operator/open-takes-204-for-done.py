@@ -9,7 +9,7 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p = Publisher(c, "provider")
     for i in range(30):
         p.add("c%d" % i, hashes("c%d" % i, 10))

@@ -11,10 +11,10 @@ OLD = os.path.join(os.environ["OLD_BIN_202B94C"], "hushdex")
 
 
 def test():
-    c = Cluster(program=OLD, fronts=1).start().healthy()
+    c = Cluster().plan(program=OLD, fronts=1).start().await_healthy()
     Publisher(c, "alice").publish("site", hashes("a", 1000))
     c.stop(c.procs)
-    c.bin = HUSHDEX
+    c.program = HUSHDEX
     node, front = c.nodes[0], c.fronts[0]
     if not CONTROL:
         own, front.dir = front.dir, node.dir
@@ -24,7 +24,7 @@ def test():
         front.dir = own
     c.start()
     time.sleep(6)
-    return not node.running(), "the node runs" if node.running() else "the node ended: " + node.tail(1).replace(c.dir, "")
+    return not node.running(), "the node runs" if node.running() else "the node ended: " + node.tail(1).replace(c.root, "")
 
 
 main(test)

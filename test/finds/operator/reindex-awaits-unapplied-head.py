@@ -9,48 +9,48 @@ that note, and Announce.recall expects the chain to pass it again.
 CONTROL=1 stops no worker.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, chains, content = Cluster(), [Chain() for _ in range(8)], hashes("content", 5)
+    c, chains, content = Cluster().up(), [Chain() for _ in range(8)], hashes("content", 5)
     servers = [c.serve(chain) for chain in chains]
     for s in servers:
         s.chain.ad(b"first", content)
         c.publish(s)
-    backup = c.tmp + "/backup"
+    backup = c.root + "/backup"
     c.admin("catalog", "backup", backup)
     good = [chain.ad(b"second", hashes("second", 5)) for chain in chains]
     for s in servers:
         s.missing.add(str(s.chain.entries_of[s.chain.ad(b"broken", hashes("broken", 5))]))
         c.announce(s)
     for ad in good:
-        c.wait(ad)
+        c.await_state(ad)
     time.sleep(2)
     worker = c.named("ingest")[0]
     if not CONTROL:
-        c.kill(worker)
+        c[worker].kill()
     for s, ad in zip(servers, good):
         s.chain.head = ad
         s.chain.ad(b"corrected", hashes("corrected", 5))
         c.publish(s)
     if not CONTROL:
-        c.start(worker)
+        c[worker].start()
     time.sleep(6)
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
-        c.start(name)
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for process in c.procs:
+        process.start()
     if until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 70, 1):
-        return False, "the index opens, with %d of 8 providers" % len(c.find(content)[0])
+        return False, "the index opens, with %d of 8 providers" % len(c.records(content)[0])
     refusal = c.admin("catalog", "open", check=False)
     say(refusal.stdout, refusal.stderr)
     c.admin("catalog", "open", "--force")
     time.sleep(3)
-    return True, "`catalog open` refuses for 70 s, and after --force %d of 8 providers are listed" % len(c.find(content)[0])
+    return True, "`catalog open` refuses for 70 s, and after --force %d of 8 providers are listed" % len(c.records(content)[0])
 
 
 main(test)

@@ -5,24 +5,23 @@ A cluster is made with --format ipni. The flag is only for "a new cluster", and 
 After the restore the same command lines give a compact index, so IPNI's encrypted endpoints answer 501. Nothing warns.
 CONTROL=1 leaves out the restore."""
 
-from keys import b58
 from rig import *
 
 
 def test():
-    c = Cluster(member_flags=["--format", "ipni"]).start().healthy()
+    c = Cluster().plan(member_flags=["--format", "ipni"]).start().await_healthy()
     p = Publisher(c, "provider")
     p.publish("a", hashes("a", 100))
     c.admin("catalog", "backup", c.path("backup"))
     c.stop(c.procs)
     for m in c.members:
         m.flags = []
-    c.start().healthy()
+    c.start().await_healthy()
     if not CONTROL:
         c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
         if not c.open():
             return False, "catalog open refuses"
-    found = c.healthy().status()["format"]
+    found = c.await_healthy().status()["format"]
     status, _ = fetch(
         c.nodes[0].url + "/encrypted/multihash/" + b58(b"\x56\x20" + hashlib.sha256(b"CR_DOUBLEHASH".ljust(64, b"\0") + hashes("a", 1)[0]).digest())
     )

@@ -20,18 +20,18 @@ def use_archive(c: Cluster, name: str) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"])
 
     def restore(*flags: str) -> None:
         c.stop(c.procs, signal.SIGKILL)
         for process in c.procs:
             process.wipe()
-        c.plain("catalog", "restore", "--dir", c.members[0].dir, "--credentials", c.credentials, *flags).check_returncode()
+        c.run("catalog", "restore", "--dir", c.members[0].dir, "--credentials", c.credentials, *flags, check=False).check_returncode()
         c.start()
         wait("the content to be back", lambda: c.count(content, p) == {"found": 200}, 90, 1)
 
     first = use_archive(c, "archive")
-    c.start().healthy()
+    c.start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("a", 200)
     c.admin("archive", "snapshot", quiet=True)
     p.publish("a", content)

@@ -16,7 +16,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "1s", "--delete-after", "4s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "1s", "--delete-after", "4s"]).start().await_healthy()
     p, old, new = Publisher(c, "returns"), hashes("old", 100), hashes("new", 100)
     Publisher(c, "other").publish("a", hashes("other", 5))
     p.publish("old", old)
@@ -36,7 +36,7 @@ def test() -> tuple[bool, str]:
     if not c.open(15):
         return False, "the index stays closed"
     until(lambda: c.count(old + new, p) == {"found": 200}, 15, 1)
-    got = c.healthy().count(old + new, p)
+    got = c.await_healthy().count(old + new, p)
     return "absent" in got, "opened without --force, and Healthy; of 200 acknowledged hashes, 15 polls later: %s" % got
 
 

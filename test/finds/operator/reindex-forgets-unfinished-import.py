@@ -15,7 +15,7 @@ RERUN = os.environ.get("MODE") == "rerun"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--poll", "2s"]).start().await_healthy()
     p, content = Publisher(c, "p"), hashes("a", 20)
     p.add("a", content[:10])
     p.served_head = p.head
@@ -23,7 +23,7 @@ def test() -> tuple[bool, str]:
     served, indexer = {"/providers/" + p.id: info, "/providers": [info]}, Publisher(c, "the other indexer")
     indexer.answer = lambda path: (200, json.dumps(served[path]).encode()) if path in served else (404, b"")
     command = ["provider", "import", "http://127.0.0.1:%d" % indexer.port, "--earlier", "none", "--stuck-after", "5s"]
-    if c.admin(*command, must=False).returncode != 1:
+    if c.admin(*command, check=False).returncode != 1:
         raise SetupFailed("the import should be unfinished")
     if not CONTROL:
         c.admin("catalog", "backup", c.path("backup"))
@@ -31,7 +31,7 @@ def test() -> tuple[bool, str]:
     time.sleep(6)
     if RERUN:
         p.served_head = None
-        code = c.admin(*command, must=False).returncode
+        code = c.admin(*command, check=False).returncode
         until(lambda: "found" in c.count(content, p), 10, 1)
         got = c.count(content, p)
         return code == 0 and got != {"found": 20}, "the import exits with %d; lookups: %s" % (code, got)

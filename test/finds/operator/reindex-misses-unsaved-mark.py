@@ -15,19 +15,19 @@ MODE = "" if CONTROL else os.environ.get("MODE", "two")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content, backup, keep = Publisher(c, "p"), hashes("a", 5), c.path("backup"), ["--keep", c.orders()]
     c.admin("provider", "allow", p.id)
     p.publish("a", content)
     if MODE == "two":
         other = shutil.copytree(c.credentials, c.path("other-machine"))
-        c.plain("catalog", "backup", backup, "--catalog", c.catalog(), "--credentials", other).check_returncode()
+        c.run("catalog", "backup", backup, "--catalog", c.catalog(), "--credentials", other, check=False).check_returncode()
         keep += ["--keep", other + "/admin/orders"]
     else:
         c.admin("catalog", "backup", backup)
     c.nodes[0].signal(signal.SIGSTOP)
-    command = c.spawn("content", "deny", *cids(content))
-    wait("the order", lambda: cids(content)[0] in c.admin("content", "list", quiet=True).stdout, 30, 0.01)
+    command = c.spawn("content", "deny", *cids_of(content))
+    wait("the order", lambda: cids_of(content)[0] in c.admin("content", "list", quiet=True).stdout, 30, 0.01)
     command.kill()
     c.nodes[0].signal(signal.SIGCONT)
     wait("the takedown", lambda: c.count(content, p) == {"denied": 5})

@@ -16,7 +16,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     provider, agent = Publisher(c, "provider"), Publisher(c, "agent")
     removed, added = hashes("removed", 100), hashes("added", 100)
     c.admin("provider", "allow", provider.id)

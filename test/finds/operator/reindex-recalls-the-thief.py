@@ -23,9 +23,9 @@ def use_archive(c: Cluster, name: str) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--poll", "2s"])
     first = use_archive(c, "archive")
-    c.start().healthy()
+    c.start().await_healthy()
     p, thief, content = Publisher(c, "provider"), Publisher(c, "provider"), hashes("a", 200)
     c.admin("provider", "allow", p.id, quiet=True)
     p.publish("a", content)
@@ -39,7 +39,21 @@ def test() -> tuple[bool, str]:
         time.sleep(3)
         c.stop(c.procs)
     second = use_archive(c, "archive-2")
-    r = c.plain("catalog", "restore", "--archive", first, "--until", str(before), "--into", second, "--dir", c.members[0].dir + "-2", "--credentials", c.credentials)
+    r = c.run(
+        "catalog",
+        "restore",
+        "--archive",
+        first,
+        "--until",
+        str(before),
+        "--into",
+        second,
+        "--dir",
+        c.members[0].dir + "-2",
+        "--credentials",
+        c.credentials,
+        check=False,
+    )
     if r.returncode:
         raise SetupFailed("restore: " + r.stderr)
     if not CONTROL:
@@ -51,9 +65,9 @@ def test() -> tuple[bool, str]:
     c.start()
     wait("the content to be back", lambda: c.count(content, p) == {"found": 200}, 90, 1)
     c.admin("ingest", "resume")
-    c.admin("provider", "accept-rollback", p.id, must=False)  # The later chain was the thief's.
+    c.admin("provider", "accept-rollback", p.id, check=False)  # The later chain was the thief's.
     time.sleep(6)
-    c.healthy()
+    c.await_healthy()
     wait("the content to stay", lambda: c.count(content, p) == {"found": 200}, 0)
     thief.down = GONE
     c.admin("catalog", "backup", c.path("backup"))

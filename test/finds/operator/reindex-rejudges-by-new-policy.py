@@ -11,7 +11,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
 
     def order(*words):
         c.admin("provider", *words, quiet=True)
@@ -61,7 +61,7 @@ def test():
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     if not c.open(20):
         return False, "catalog open refuses, so nothing is answered wrongly"
-    c.healthy()
+    c.await_healthy()
     time.sleep(5)
     changed = ["%s: %s" % (name, got) for name, content, provider in cases if (got := c.count(content, provider)) != before[name]]
     return changed, "open and Healthy; answers that changed: %s" % ("; ".join(changed) or "none")

@@ -13,7 +13,7 @@ OLD, NEW = "/dns4/old.example/tcp/4001", "/dns4/new.example/tcp/4001"
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     earlier, present = Publisher(c, "earlier"), Publisher(c, "provider")
     c.admin("provider", "allow-publisher", present.id, earlier.id, quiet=True)
     earlier.publish("kept", hashes("kept", 100), provider=present.key, addr=OLD)
@@ -22,7 +22,7 @@ def test():
     present.publish("site", hashes("site", 100), addr=NEW)
 
     def look():
-        r = c.plain("find", "--json", "--index", c.nodes[0].url, cids(hashes("kept", 1))[0])
+        r = c.run("find", "--json", "--index", c.nodes[0].url, cids_of(hashes("kept", 1))[0], check=False)
         return c.count(hashes("site", 100), present), [a for record in json.loads(r.stdout).get("records", []) for a in record["addrs"]]
 
     if look() != ({"found": 100}, [NEW]):
@@ -36,7 +36,7 @@ def test():
         if not c.open():
             return False, "catalog open refuses, so nothing is answered wrongly"
     time.sleep(10)
-    c.healthy()
+    c.await_healthy()
     c.admin("provider", "list")
     return look() != ({"found": 100}, [NEW]), 'open and Healthy; the 100 hashes of "site": %s; the provider\'s address: %s' % look()
 

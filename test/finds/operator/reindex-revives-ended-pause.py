@@ -11,7 +11,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     first, second, third = ("file://" + c.path("archive-%d" % i) for i in range(3))
 
     def archive_to(url: str) -> None:
@@ -19,7 +19,7 @@ def test() -> tuple[bool, str]:
             process.flags = [flag for flag in process.flags if not flag.startswith("--archive=")] + ["--archive=" + url]
 
     archive_to(first)
-    c.start().healthy()
+    c.start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("a", 20)
     p.publish("a", content)
     c.admin("archive", "snapshot")
@@ -28,7 +28,9 @@ def test() -> tuple[bool, str]:
     c.stop(c.procs)
     for process in c.procs:
         process.wipe()
-    r = c.plain("catalog", "restore", "--archive", first, "--until", point, "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    r = c.run(
+        "catalog", "restore", "--archive", first, "--until", point, "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials, check=False
+    )
     if r.returncode:
         raise SetupFailed(r.stderr)
     archive_to(second)
@@ -37,7 +39,7 @@ def test() -> tuple[bool, str]:
     commands = [("catalog", "backup", c.path("backup")), ("ingest", "resume")]
     for command in reversed(commands) if CONTROL else commands:
         c.admin(*command)
-    c.admin("content", "deny", *cids(content[:1]))
+    c.admin("content", "deny", *cids_of(content[:1]))
     archive_to(third)
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex", "--nodes-stopped")
     return not c.open(20), "problems: %s" % c.status().get("problems")

@@ -11,7 +11,7 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p = Publisher(c, "provider")
     before, after = hashes("a", 500) + hashes("b", 500), hashes("c", 500)
     first = p.publish("a", before[:500])
@@ -23,9 +23,9 @@ def test():
         if os.environ.get("SKIP") == "standing":
             c.admin("provider", "skip-missing", p.id)
         else:
-            c.await_state(x, "waiting")
+            c.await_state(x, "waiting", seconds=60)
             c.admin("provider", "skip", p.id)
-        c.await_state(x, "skipped")
+        c.await_state(x, "skipped", seconds=60)
     p.publish("c", after)
     if c.count(before + after, p) != {"found": 1500}:
         raise SetupFailed("the content is not found before the backup")
@@ -33,7 +33,7 @@ def test():
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     if not c.open():
         return False, "catalog open refuses, so nothing is answered wrongly"
-    c.healthy()
+    c.await_healthy()
     p.publish("d", hashes("d", 10))
     time.sleep(5)
     c.admin("provider", "list")

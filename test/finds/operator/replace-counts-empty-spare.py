@@ -10,10 +10,10 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p = Publisher(c, "provider")
     p.publish("a", hashes("a", 300000))
-    c.add_spares(3)
+    c.start_spares(3)
     stop = threading.Event()
 
     def feed():
@@ -29,12 +29,12 @@ def test():
         passed = []
         for _ in range(4 if CONTROL else 20):
             time.sleep(2)
-            c.healthy()
+            c.await_healthy()
             names = [n["name"] for n in c.status()["nodes"] if n.get("group")]
             if CONTROL:
-                codes = [time.sleep(2) or c.admin("group", "replace", n, "--wait", must=False, quiet=True).returncode for n in names]
+                codes = [time.sleep(2) or c.admin("group", "replace", n, "--wait", check=False, quiet=True).returncode for n in names]
             elif os.environ.get("MODE") == "loop":
-                codes = [c.admin("group", "replace", n, must=False, quiet=True).returncode for n in names]
+                codes = [c.admin("group", "replace", n, check=False, quiet=True).returncode for n in names]
             else:
                 codes = [child.wait() for child in [c.spawn("group", "replace", n) for n in names]]
             passed.append(codes.count(0))
@@ -48,10 +48,10 @@ def test():
         stop.set()
         feeder.join()
     say("orders accepted in each try:", passed)
-    c.admin("group", "cancel", must=False)
+    c.admin("group", "cancel", check=False)
     for n in c.status()["nodes"]:
         if n.get("group"):
-            c.admin("group", "replace", n["name"], must=False)
+            c.admin("group", "replace", n["name"], check=False)
     ad = p.add("late", hashes("late", 10))
     p.announce()
     time.sleep(30)

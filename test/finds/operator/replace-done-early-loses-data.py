@@ -10,28 +10,28 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p = Publisher(c, "provider")
     total = 3000000
     for i in range(10):
         last = p.add("c%d" % i, hashes("c%d" % i, total // 10))
     p.announce()
-    c.await_state(last, "acknowledged", 120)
-    spares = c.add_spares(2)
+    c.await_state(last, seconds=120)
+    spares = c.start_spares(2)
     time.sleep(6)
-    c.healthy()
+    c.await_healthy()
     if not CONTROL:
         spares[0].signal(signal.SIGSTOP)
         threading.Timer(1.5, spares[0].signal, [signal.SIGCONT]).start()
     c.admin("group", "replace", "node-1", "--wait")
-    if c.admin("group", "replace", "node-2", must=False).returncode:
+    if c.admin("group", "replace", "node-2", check=False).returncode:
         return False, "the second replacement was refused"
 
     def group_of(node):
         return [l.split()[1] for l in fetch(node.url + "/metrics")[1].splitlines() if l.startswith("hushdex_node_group ")]
 
     wait("node-2 to leave the group", lambda: group_of(c.nodes[1]) == ["0"], 30, 0.02)
-    c.nodes[2].stop(signal.SIGKILL)
+    c.stop([c.nodes[2]], signal.SIGKILL)
     c.nodes[2].wipe()
     say("node-3 has lost its disk")
     c.start()

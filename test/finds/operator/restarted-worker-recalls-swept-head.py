@@ -9,7 +9,7 @@ Cause: a closed index's workers keep their old notes, and recaller.told is only 
 sweep has dropped that advertisement's row, so the chain must "reach" an advertisement far behind its head.
 """
 
-from ipni import *
+from rig import *
 
 LATE, MIRROR = (os.environ.get("MODE") == mode for mode in ("late", "mirror"))
 
@@ -22,19 +22,19 @@ def churn(chain: Chain, label: str, pairs: int) -> None:
 
 
 def test() -> tuple[bool, str]:
-    c, chain, kept = Cluster(), Chain(), hashes("kept", 50)
+    c, chain, kept = Cluster().up(), Chain(), hashes("kept", 50)
     worker, *others = c.named("ingest")
 
     def publish() -> None:
         server.frozen_head = chain.signed_head()
         c.announce(server)
-        c.wait(chain.head, seconds=120)
+        c.await_state(chain.head, seconds=120)
         if MIRROR and not CONTROL:
             mirror.head = chain.head
             c.announce(mirror_server)
 
     for name in others:
-        c.kill(name)
+        c[name].kill()
     server, mirror = c.serve(chain), Chain()
     mirror.blocks, mirror_server = chain.blocks, c.serve(mirror)
     mirror_server.hook = lambda *_: time.sleep(1)  # It is further away.
@@ -43,25 +43,25 @@ def test() -> tuple[bool, str]:
     chain.ad(b"kept", kept)
     churn(chain, "before", 600)
     publish()
-    c.admin("catalog", "backup", c.tmp + "/backup")
+    c.admin("catalog", "backup", c.root + "/backup")
     churn(chain, "after", 5)
     publish()
     noted = chain.head
     time.sleep(3)
     if LATE:
-        c.kill(worker)
-        c.start(others[0])
+        c[worker].kill()
+        c[others[0]].start()
         churn(chain, "busy", 6000)
         publish()
         time.sleep(3)
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for name in c.named():
         if name != worker or CONTROL or not LATE:
-            c.start(name)
+            c[name].start()
     if not LATE:
         churn(chain, "busy", 6000)
     publish()
@@ -74,9 +74,9 @@ def test() -> tuple[bool, str]:
         publish()
     say("the noted head is now", c.state(noted))
     if not CONTROL and not MIRROR:
-        c.signal(worker, signal.SIGTERM)
-        need(lambda: not c.alive(worker), 20, "the worker to stop")
-        c.start(worker)
+        c[worker].signal(signal.SIGTERM)
+        wait("the worker to stop", lambda: not c[worker].running(), 20, 0.05)
+        c[worker].start()
     time.sleep(5)
     churn(chain, "last", 1)
     publish()

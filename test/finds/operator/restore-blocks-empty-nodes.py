@@ -10,7 +10,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(member_flags=os.environ.get("MEMBER_FLAGS", "").split()).start().healthy()
+    c = Cluster().plan(member_flags=os.environ.get("MEMBER_FLAGS", "").split()).start().await_healthy()
     p = Publisher(c, "provider")
     p.publish("a", hashes("a", int(os.environ.get("HASHES", 100000))))
     p.publish("b", hashes("b", 10))
@@ -21,15 +21,15 @@ def test():
         c.start()
     else:
         c.restore(c.path("backup"), "--keep", c.orders())
-    c.healthy()
+    c.await_healthy()
     p.publish("c", hashes("c", 1000))
     lost = c.nodes[0]
-    lost.stop(signal.SIGKILL)
+    c.stop([lost], signal.SIGKILL)
     lost.wipe()
-    empty = [lost, *c.plan_nodes(1), c.plan("front", [])]
+    empty = [lost, *c.add_nodes(1), c.add("front", [])]
     c.start()
     end = time.time() + 60
-    while time.time() < end and (c.status()["problems"] or any(n.ready()[0] != 200 for n in empty)):
+    while time.time() < end and (c.status()["problems"] or any(n.get("/ready")[0] != 200 for n in empty)):
         time.sleep(1)
     for problem in c.status()["problems"]:
         say("Problem:", problem)

@@ -11,12 +11,12 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(nodes=9)
+    c = Cluster().plan(nodes=9)
     folder = c.path("archive")
     archive = ["--archive", "file://" + folder]
     for process in c.members + c.nodes:
         process.flags += archive
-    p = Publisher(c.start().healthy(), "p")
+    p = Publisher(c.start().await_healthy(), "p")
     p.publish("a", hashes("a", 20))
     names = {node["name"] for node in c.status()["nodes"] if node["group"] == 1}
     c.stop(group := [node for node in c.nodes if node.name in names])
@@ -29,13 +29,13 @@ def test() -> tuple[bool, str]:
     c.start(group)
     if not until(lambda: c.state(ad) == "acknowledged", 10):
         os.rename(folder + "-away", folder)
-        c.await_state(ad, "acknowledged")
+        c.await_state(ad, seconds=60)
     c.stop(c.members + group + c.workers, signal.SIGKILL)
     if not os.path.exists(folder):
         os.rename(folder + "-away", folder)
     for member in c.members:
         member.wipe()
-    c.plain("catalog", "restore", *archive, "--dir", c.members[0].dir, "--credentials", c.credentials).check_returncode()
+    c.run("catalog", "restore", *archive, "--dir", c.members[0].dir, "--credentials", c.credentials, check=False).check_returncode()
     c.start(c.members + c.workers)
     return not until(lambda: c.state(ad) == "acknowledged", 30), "after the restore, the advertisement is %s" % c.state(ad)
 

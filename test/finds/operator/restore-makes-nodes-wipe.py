@@ -10,7 +10,7 @@ from rig import *
 
 
 def test():
-    c = Cluster(nodes=int(os.environ.get("NODES", 3)), member_flags=os.environ.get("MEMBER_FLAGS", "").split()).start().healthy()
+    c = Cluster().plan(nodes=int(os.environ.get("NODES", 3)), member_flags=os.environ.get("MEMBER_FLAGS", "").split()).start().await_healthy()
     p = Publisher(c, "provider")
     content = hashes("a", 200000)
     p.publish("a", content)

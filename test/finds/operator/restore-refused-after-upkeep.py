@@ -9,7 +9,7 @@ from rig import *
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p = Publisher(c, "provider")
     content = hashes("a", 1000)
     p.publish("a", content)

@@ -14,12 +14,12 @@ BUSY = os.environ.get("MODE") == "busy"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(nodes=6 if BUSY else 3)
+    c = Cluster().plan(nodes=6 if BUSY else 3)
     archive = ["--archive", "file://" + c.path("archive")]
     for process in c.members + c.nodes:
         process.flags += archive
-    p, done, failures = Publisher(c.start().healthy(), "p"), threading.Event(), []
-    wait("a panel", lambda: "would outlast" in c.admin("status", quiet=True, must=False).stdout)
+    p, done, failures = Publisher(c.start().await_healthy(), "p"), threading.Event(), []
+    wait("a panel", lambda: "would outlast" in c.admin("status", quiet=True, check=False).stdout)
 
     def read(url: str) -> None:
         while not done.wait(0.02):
@@ -39,10 +39,10 @@ def test() -> tuple[bool, str]:
     c.stop(c.members, signal.SIGKILL)
     for member in c.members:
         member.wipe()
-    if (r := c.plain("catalog", "restore", *archive, "--dir", c.members[0].dir, "--credentials", c.credentials)).returncode:
+    if (r := c.run("catalog", "restore", *archive, "--dir", c.members[0].dir, "--credentials", c.credentials, check=False)).returncode:
         raise SetupFailed(r.stderr)
     started = time.time()
-    c.start().healthy()
+    c.start().await_healthy()
     p.publish("b", hashes("b", 20))
     time.sleep(2)
     done.set()

@@ -13,7 +13,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     old, new, removed, worker = Publisher(c, "p"), Publisher(c, "p"), hashes("removed", 20), c.workers[0]
     old.publish("removed", removed)
     c.admin("catalog", "backup", c.path("backup"))
@@ -21,7 +21,7 @@ def test() -> tuple[bool, str]:
     new.publish("removed", remove=True)
     time.sleep(3)
     c.stop(c.procs)
-    c.workers.append(c.plan("ingest", list(worker.flags)))
+    c.workers.append(c.add("ingest", list(worker.flags)))
     c.procs.remove(worker)
     flags = ["--reindex", "--nodes-stopped", "--keep", c.orders()]
     c.restore(c.path("backup"), *flags)

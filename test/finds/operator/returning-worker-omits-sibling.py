@@ -13,7 +13,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     old, new, removed, worker = Publisher(c, "p"), Publisher(c, "p"), hashes("removed", 20), c.workers[0]
     flags = ["--reindex", "--nodes-stopped", "--keep", c.orders()]
     old.publish("removed", removed)
@@ -25,7 +25,7 @@ def test() -> tuple[bool, str]:
     new.publish("removed", remove=True)
     time.sleep(3)
     c.stop(c.procs)
-    c.workers.append(c.plan("ingest", list(worker.flags)))
+    c.workers.append(c.add("ingest", list(worker.flags)))
     c.procs.remove(worker)
     c.restore(c.path("backup"), *flags[:3], c.path("backup") if os.environ.get("KEEP") == "backup" else c.orders())
     c.procs.append(worker)
@@ -34,7 +34,7 @@ def test() -> tuple[bool, str]:
     c.start()
     time.sleep(20)
     if os.environ.get("MODE") == "again":
-        c.admin("catalog", "backup", c.path("backup-2"), must=False)
+        c.admin("catalog", "backup", c.path("backup-2"), check=False)
         c.restore(c.path("backup-2"), *flags[:3], c.path("backup-2"))
         if not c.open(20):
             return False, "catalog open refuses"

@@ -13,7 +13,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"]).start().healthy()
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"]).start().await_healthy()
     p, helper, removed, worker = Publisher(c, "p"), Publisher(c, "helper"), hashes("removed", 20), c.workers[0]
     c.admin("provider", "allow", p.id)
     c.admin("provider", "allow-publisher", p.id, helper.id)
@@ -25,7 +25,7 @@ def test() -> tuple[bool, str]:
     wait("the removal", lambda: c.count(removed, p) == {"absent": 20}, 0)
     time.sleep(3)
     c.stop(c.procs)
-    c.workers.append(c.plan("ingest", list(worker.flags)))
+    c.workers.append(c.add("ingest", list(worker.flags)))
     c.procs.remove(worker)
     c.restore(c.path("backup"), "--reindex", "--nodes-stopped", "--keep", c.orders())
     c.procs.append(worker)
@@ -36,7 +36,7 @@ def test() -> tuple[bool, str]:
     if loss:
         ad = p.add("removed", removed)
         p.announce()
-        c.await_state(ad, "waiting" if CONTROL else "acknowledged")
+        c.await_state(ad, "waiting" if CONTROL else "acknowledged", seconds=60)
     before = c.count(removed, p)
     if os.environ.get("MODE") == "announce":
         helper.announce()

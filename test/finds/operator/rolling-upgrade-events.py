@@ -27,15 +27,15 @@ def election() -> None:
     c, p = cluster("--fronts", "2")
     c.roll(*c.all_but("front-2"))
     time.sleep(3)
-    c.stop("front-2")
+    c.shut_down("front-2")
     time.sleep(2)
     if not CONTROL:
-        c.kill(leader := c.leader())
+        c[leader := c.await_leader()].kill()
         time.sleep(3)
-        c.start(leader)
-    expect(lambda: not until(lambda: c.report().get("rules") == 7, 15, 0.5), "the version rose before the last front had tried the new program")
+        c[leader].start()
+    expect(lambda: not until(lambda: c.status().get("rules") == 7, 15, 0.5), "the version rose before the last front had tried the new program")
     c.start_with(c.released, "front-2")
-    expect(lambda: request(c.url("front-2") + "/ready")[0] == 200, "the front cannot go back", 30)
+    expect(lambda: request(c["front-2"].url + "/ready")[0] == 200, "the front cannot go back", 30)
     c.roll("front-2")
 
 
@@ -45,41 +45,41 @@ def returning_node() -> None:
     stale = "node-3", "front-1"
     c.roll(*c.all_but(*stale))
     for name in stale:
-        c.signal(name, signal.SIGSTOP)
-    need(lambda: c.admin("catalog", "raise-version", check=False).returncode == 0, 30, "the rise")
-    everywhere, answered = c.info["find"], set()
+        c[name].signal(signal.SIGSTOP)
+    wait("the rise", lambda: c.admin("catalog", "raise-version", check=False).returncode == 0, 30, 0.05)
+    everywhere, answered = c.find_urls, set()
 
     def ask_the_old(always: str, never: str) -> None:
         for name in stale:
-            c.info["find"] = [c.url(name)]
+            c.listing["find"] = [c[name].url]
             with p.throughout(always, never):
                 time.sleep(4)
                 answered.update([name] * any(p.look()))
-        c.info["find"] = everywhere
+        c.listing["find"] = everywhere
 
     def wake(number: int = signal.SIGCONT) -> None:
         for name in stale:
-            c.signal(name, number)
+            c[name].signal(number)
 
     change(p, "second", remove="gone")
     for member in c.named("catalog"):
-        c.kill(member)
+        c[member].kill()
     wake()
     ask_the_old("first second", "gone")
     say("without a catalog, these answered:", answered)
     for name in stale:
-        c.kill(name)
-        c.start(name)
+        c[name].kill()
+        c[name].start()
     ask_the_old("first second", "gone")
     for member in c.named("catalog"):
-        c.start(member)
+        c[member].start()
     c.admin("catalog", "trust", check=False)
     change(p, "third", remove="second")
     p.forget()
     ask_the_old("first third", "gone second")
     say("with one, these answered:", answered)
     c.roll(*stale)
-    c.await_healthy()
+    c.expect_healthy()
     p.shows("first third")
 
 
@@ -88,26 +88,26 @@ def going_back() -> None:
     c, p = cluster()
     c.roll(*c.all_but("ingest-2"))
     time.sleep(3)
-    back = [*set(c.named("catalog")) - {c.leader()}, "node-1"]
+    back = [*set(c.named("catalog")) - {c.await_leader()}, "node-1"]
     with p.throughout("first"):
-        c.stop("ingest-2")
+        c.shut_down("ingest-2")
         for name in back:
-            c.signal(name, signal.SIGSTOP)
+            c[name].signal(signal.SIGSTOP)
         c.start_with(HUSHDEX, "ingest-2")
         time.sleep(0.3)
         for name in back:
-            c.signal(name, signal.SIGCONT)
+            c[name].signal(signal.SIGCONT)
         time.sleep(0.02)
         for name in back:
-            c.kill(name)
+            c[name].kill()
         c.start_with(c.released, *back)
         time.sleep(8)
-        say("the version is", c.report().get("rules"), "and these run:", list(filter(c.alive, back)))
-        c.stop(*back)
+        say("the version is", c.status().get("rules"), "and these run:", [name for name in back if c[name].running()])
+        c.shut_down(*back)
         c.start_with(HUSHDEX, *back)
         c.await_version(7)
         change(p, "second", remove="gone")
-    c.await_healthy()
+    c.expect_healthy()
     p.shows("first second")
 
 
@@ -119,16 +119,16 @@ def move() -> None:
     p.publish()
     with p.throughout("first"):
         c.roll("catalog-1", "catalog-2", "node-1", "node-5", "ingest-1")
-        c.signal("node-2", signal.SIGSTOP)
+        c["node-2"].signal(signal.SIGSTOP)
         c.admin("group", "drain", "2")
         change(p, "second", remove="gone")
         c.roll("catalog-3", "node-4")
-        c.signal("node-2", signal.SIGCONT)
-        say("moving:", c.report().get("moving"))
+        c["node-2"].signal(signal.SIGCONT)
+        say("moving:", c.status().get("moving"))
         c.roll("node-3", "node-6", "ingest-2", "node-2")
         c.await_version(7)
-        expect(lambda: not c.report().get("moving"), "the move does not end", 90)
-    c.await_healthy()
+        expect(lambda: not c.status().get("moving"), "the move does not end", 90)
+    c.expect_healthy()
     p.shows("first second")
     expect(lambda: c.found(many[::100], p.id) == 1000, "entries are missing")
 
@@ -142,28 +142,26 @@ def archived() -> tuple[MixedCluster, Provider, list[str]]:
     c.admin("provider", "quota", p.id, "--contexts", "123")
     c.admin("archive", "snapshot")
     change(p, "third")
-    return c, p, ["catalog", "restore", "--archive", url, "--credentials", c.dir + "/credentials", "--dir", c.procs["catalog-1"]["dir"], "--nodes-stopped"]
+    return c, p, ["catalog", "restore", "--archive", url, "--credentials", c.dir + "/credentials", "--dir", c["catalog-1"].dir, "--nodes-stopped"]
 
 
 def restore_all(c: MixedCluster, program: str, restore: list[str]) -> None:
     c.wipe(*c.named("catalog"), *c.named("node"))
-    for name in c.named("ingest"):
-        c.kill(name)
-    c.old = None if program == HUSHDEX else program
+    for worker in c.workers:
+        worker.kill()
+    c.program = program
     c.run(*restore)
-    c.start_with(program, *c.procs)
+    c.start_with(program, *c.named())
 
 
 def reindex(c: MixedCluster, orders: str) -> None:
-    restore_all(
-        c, c.released, ["catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--reindex", "--nodes-stopped", "--keep", orders]
-    )
+    restore_all(c, c.released, ["catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--reindex", "--nodes-stopped", "--keep", orders])
 
 
 def use_empty_archive(c: MixedCluster, old: str) -> str:
     url = "file://" + tempfile.mkdtemp()
-    for process in c.procs.values():
-        process["argv"] = [url if word == old else word for word in process["argv"]]
+    for process in c.procs:
+        process.argv = [url if word == old else word for word in process.argv]
     return url
 
 
@@ -177,19 +175,19 @@ def archive() -> None:
     restore_all(c, c.released, restore)
     p.shows("first second third", 60)
     change(p, "fourth", remove="second")
-    c.old = None
-    c.roll(*c.procs)
+    c.program = HUSHDEX
+    c.roll(*c.named())
     c.await_version(7)
     change(p, "fifth", remove="third")
     restore_all(c, HUSHDEX, restore)
     p.shows("first fourth fifth", 60)
-    c.await_healthy()
+    c.expect_healthy()
 
 
 def until_before() -> None:
     """The new program goes back to a point before the rise."""
     c, p, restore = archived()
-    point = c.report()["acknowledged"]
+    point = c.status()["acknowledged"]
     c.roll("ingest-2")
     c.await_version(7)
     change(p, "fourth", remove="second")
@@ -203,27 +201,27 @@ def way_back() -> None:
     """After the rise, the release must refuse the archive and the orders, and leave the cluster alone. Its reindex must undo no takedown unasked."""
     c, p, restore = archived()
     c.back_up()
-    shutil.copy(orders := c.dir + "/credentials/admin/orders", c.tmp + "/old-orders")
+    shutil.copy(orders := c.dir + "/credentials/admin/orders", c.root + "/old-orders")
     c.roll("ingest-2")
     c.await_version(7)
     change(p, "fourth", remove="second")
     c.admin("content", "deny", *cids_of(p, "third"))
-    c.old = c.released
-    shutil.move(orders, c.tmp + "/orders")  # as the release advises, since it cannot read them
-    for source in restore[2:6], [c.tmp + "/backup", "--reindex", "--keep", c.tmp + "/orders"]:
+    c.program = c.released
+    shutil.move(orders, c.root + "/orders")  # as the release advises, since it cannot read them
+    for source in restore[2:6], [c.root + "/backup", "--reindex", "--keep", c.root + "/orders"]:
         done = c.run("catalog", "restore", *source, "--dir", tempfile.mkdtemp(), "--nodes-stopped", check=False)
         expect(lambda: done.returncode and "use the release that wrote it" in done.stderr, "the release says: " + done.stdout + done.stderr)
-    c.old = None
+    c.program = HUSHDEX
     change(p, "fifth")
     p.server.stop()
     use_empty_archive(c, restore[3])
-    reindex(c, c.tmp + "/old-orders")
+    reindex(c, c.root + "/old-orders")
     with p.throughout(never="gone second third"):
         time.sleep(10)
         expect(lambda: c.admin("catalog", "open", "--force", check=False).returncode, "the index opens without the takedown")
         c.admin("content", "deny", *cids_of(p, "third"))
         p.server.start()
-        need(lambda: c.admin("catalog", "open", "--accept-rollback", check=False).returncode == 0, 90, "the opening")
+        wait("the opening", lambda: c.admin("catalog", "open", "--accept-rollback", check=False).returncode == 0, 90, 0.05)
         p.labels.remove("third")
         p.shows("first fourth fifth", 20)
 
@@ -239,7 +237,7 @@ def backup() -> None:
     banned.publish()
     banned.order("deny")
     reindex(c, c.dir + "/credentials/admin/orders")
-    c.open()
+    c.open(60, 0.05, check=True)
     p.shows("first second", 20)
     banned.shows("")
 
@@ -247,17 +245,17 @@ def backup() -> None:
 def readers() -> None:
     """In format ipni, go-libipni's reader and readers behind either program's relay get content that moves, after each process's turn."""
     c, p = cluster("--format", "ipni", "--fronts", "2")
-    fronts, stock, wanted = c.info["front"], c.tmp + "/reader", cids_of(p, "first")
+    fronts, stock, wanted = c.front_urls, c.root + "/reader", cids_of(p, "first")
     subprocess.run(["go", "build", "-o", stock, os.path.dirname(os.path.abspath(__file__)) + "/readers/main.go"], cwd=os.environ["SRC"], check=True)
-    commands = [[stock, url, worker] for url, worker in zip([fronts[0], c.info["find"][0]], c.info["ingest"])]
+    commands = [[stock, url, worker] for url, worker in zip([fronts[0], c.find_urls[0]], c.ingest_urls)]
     for port, program in (PORT + 100, c.released), (PORT + 101, HUSHDEX):
-        relay, report = "http://127.0.0.1:%d" % port, c.report()
-        c.commands.append(spawn([program, "relay", "--index", ",".join(fronts), "--listen", "127.0.0.1:%d" % port], c.tmp + "/relays.log"))
-        need(lambda: request(relay + "/ready")[0] == 200, 30, "the relay")
+        relay, report = "http://127.0.0.1:%d" % port, c.status()
+        c.children.append(spawn([program, "relay", "--index", ",".join(fronts), "--listen", "127.0.0.1:%d" % port], c.root + "/relays.log"))
+        wait("the relay", lambda: request(relay + "/ready")[0] == 200, 30, 0.05)
         pins = (c.released, "pin"), (HUSHDEX, "named_pin" if program == HUSHDEX else "pin")
         commands += [[find, "find", "--json", "--relay", relay, "--pin", report[pin]] for find, pin in pins]
     context = "first"
-    for name in random.Random(1).sample(list(c.procs), len(c.procs)):
+    for name in random.Random(1).sample(list(c.named()), len(c.named())):
         c.roll(name)
         p.add("first", into=name)
         p.remove(context)
@@ -289,10 +287,10 @@ def importing() -> None:
 
     QuietServer(PORT + 100, Indexer).start()
     command = ["provider", "import", "http://127.0.0.1:%d" % (PORT + 100), "--earlier", "none"]
-    c.commands.append(old := subprocess.Popen([c.released, *command, *c.where], stdout=subprocess.DEVNULL))
-    need(asked.is_set, 30, "the import")
+    c.children.append(old := subprocess.Popen([c.released, *command, *c.where], stdout=subprocess.DEVNULL))
+    wait("the import", asked.is_set, 30, 0.05)
     with p.throughout("first second"):
-        c.roll(*c.procs, ready="/health")
+        c.roll(*c.named(), ready="/health")
         c.await_version(7)
         expect(lambda: old.poll(), "the release's command has not failed", 60)
         release()

@@ -62,7 +62,7 @@ def rebuilding(c):
     ad = p.add("second")
     p.publish()
     asked, release = p.hold_entries(ad)
-    c.commands.append(subprocess.Popen([c.program(), "provider", "reset", "--forget", "--wait", "1h", p.id, *c.where], stdout=subprocess.DEVNULL))
+    c.children.append(subprocess.Popen([c.program, "provider", "reset", "--forget", "--wait", "1h", p.id, *c.where], stdout=subprocess.DEVNULL))
     expect(asked.is_set, "the rebuild has not begun", 40)
     yield p, "first second"
     release()
@@ -124,12 +124,12 @@ def late_permission(c):
     p.add("third", via=other)
     p.publish(other, "rejected")
     asked, release = p.hold_entries(ad, via=other)
-    c.commands.append(subprocess.Popen([c.program(), "provider", "allow-publisher", p.id, other.chain.id, *c.where], stdout=subprocess.DEVNULL))
+    c.children.append(subprocess.Popen([c.program, "provider", "allow-publisher", p.id, other.chain.id, *c.where], stdout=subprocess.DEVNULL))
     expect(asked.is_set, "the rejected advertisements are not read again", 40)
     yield p, "first"
     release()
     if REINDEX:
-        expect(lambda: c.admin("provider", "accept", other.chain.id, check=False).returncode == 0, lambda: str(c.status(ad)), 40)
+        expect(lambda: c.admin("provider", "accept", other.chain.id, check=False).returncode == 0, lambda: str(c.ad_status(ad)), 40)
     p.awaits(other.chain.head)
     yield p, "first second third"
 
@@ -163,7 +163,7 @@ def test():
         with ThreadPoolExecutor(len(cases)) as pool:
             return dict(zip(names, pool.map(attempt, names)))
 
-    c.old = c.released
+    c.program = c.released
     states = each(lambda name: next(cases[name]))
     with contextlib.ExitStack() as watches:
         if REINDEX:
@@ -171,7 +171,7 @@ def test():
             time.sleep(10)
         for p, labels in filter(None, states.values()):
             watches.enter_context(p.throughout(always=labels or "", never="gone" if labels != "" else "first"))
-        c.old = None if program == HUSHDEX else c.old
+        c.program = program
         for name in [first, *c.all_but(first, last), last]:
             c.roll(name, to=program, ready="/health" if REINDEX else "/ready")
             fresh = Provider(c)

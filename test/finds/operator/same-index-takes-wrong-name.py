@@ -10,7 +10,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content, name = Publisher(c, "p"), hashes("a", 10), c.status()["name"]
     p.publish("a", content)
     c.admin("catalog", "backup", c.path("backup"))
@@ -18,7 +18,7 @@ def test() -> tuple[bool, str]:
     c.restore(c.path("backup"), *flags, *(["--same-index"] if CONTROL else []))
     if not c.open(60):
         raise SetupFailed("catalog open")
-    c.admin("content", "deny", cids(hashes("denied", 1))[0])
+    c.admin("content", "deny", cids_of(hashes("denied", 1))[0])
     try:
         c.restore(c.path("backup"), *flags, "--same-index")
     except SetupFailed as refusal:
@@ -27,7 +27,7 @@ def test() -> tuple[bool, str]:
         c.restore(c.path("backup"), *flags, "--same-index", "--expect", name)
     if not c.open(60):
         raise SetupFailed("catalog open")
-    got = c.healthy().count(content, p, flags=["--expect", name])
+    got = c.await_healthy().count(content, p, flags=["--expect", name])
     return got != {"found": 10}, "a reader with the first name: %s" % got
 
 

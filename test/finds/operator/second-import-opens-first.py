@@ -11,7 +11,7 @@ from rig import *
 
 
 def indexer_of(c: Cluster, p: Publisher) -> str:
-    info = {"AddrInfo": {"ID": p.id}, "Publisher": {"ID": p.id, "Addrs": [p.multiaddr()]}, "LastAdvertisement": {"/": text(p.head)}}
+    info = {"AddrInfo": {"ID": p.id}, "Publisher": {"ID": p.id, "Addrs": [p.multiaddr()]}, "LastAdvertisement": {"/": str(Cid(p.head))}}
     served = {"/providers/" + p.id: info, "/providers": [info]}
     indexer = Publisher(c, "the indexer of " + p.id)
     indexer.answer = lambda path: (200, json.dumps(served[path]).encode()) if path in served else (404, b"")
@@ -19,7 +19,7 @@ def indexer_of(c: Cluster, p: Publisher) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     slow, quick, content = Publisher(c, "slow"), Publisher(c, "quick"), hashes("a", 20)
     slow.add("a", content)
     quick.add("b", hashes("b", 5))
@@ -27,7 +27,7 @@ def test() -> tuple[bool, str]:
     first = c.spawn("provider", "import", indexer_of(c, slow), "--earlier", "none")
     wait("lookups to stop", lambda: "absent" not in c.count(content, slow, flags=["--timeout", "1s"]), 20)
     if not CONTROL:
-        c.admin("provider", "import", indexer_of(c, quick), "--earlier", "none", must=False)
+        c.admin("provider", "import", indexer_of(c, quick), "--earlier", "none", check=False)
     time.sleep(3)
     got = c.count(content, slow, flags=["--timeout", "1s"])
     if first.poll() is not None:

@@ -18,7 +18,7 @@ FORK = os.environ.get("MODE") == "fork"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     provider, rogue, content = Publisher(c, "provider"), Publisher(c, "rogue"), hashes("dropped", 200)
     provider.publish("site", hashes("own", 20))
     if FORK:
@@ -28,7 +28,7 @@ def test() -> tuple[bool, str]:
         provider.publish("dropped", remove=True)
         provider.head = shared
         provider.publish("branch", hashes("branch", 20))
-        c.admin("content", "deny", *cids(hashes("saves the orders", 1)))
+        c.admin("content", "deny", *cids_of(hashes("saves the orders", 1)))
     else:
         c.admin("provider", "allow-publisher", provider.id, rogue.id)
         rogue.publish("dropped", content, provider=provider.key)
@@ -44,10 +44,10 @@ def test() -> tuple[bool, str]:
     if reindex():
         raise SetupFailed("the first restore opened")
     if not CONTROL:
-        c.admin("content", "deny", *cids(hashes("unrelated", 1)))
+        c.admin("content", "deny", *cids_of(hashes("unrelated", 1)))
     if not reindex():
         return False, "the index stays closed"
-    got = c.healthy().count(content, provider)
+    got = c.await_healthy().count(content, provider)
     return "found" in got, "the first restore stayed closed; the second opened without --force, is Healthy, and of 200 dropped hashes: %s" % got
 
 

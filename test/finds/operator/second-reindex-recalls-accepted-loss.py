@@ -8,17 +8,17 @@ Cause: chainNote.lostBy compares a note with its own cluster's position, so it i
 CONTROL=1: the provider publishes once after the opening.
 """
 
-from ipni import *
+from rig import *
 
 
 def reindex(c: Cluster, backup: str) -> None:
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
-    for name in c.procs:
-        c.start(name)
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex", "--nodes-stopped")
+    for process in c.procs:
+        process.start()
 
 
 def refusal(c: Cluster) -> str:
@@ -27,27 +27,27 @@ def refusal(c: Cluster) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c, chain, content = Cluster(), Chain(), hashes("content", 5)
+    c, chain, content = Cluster().up(), Chain(), hashes("content", 5)
     server, kept = c.serve(chain), chain.ad(b"first", content)
     c.publish(server)
-    c.admin("catalog", "backup", c.tmp + "/first")
+    c.admin("catalog", "backup", c.root + "/first")
     chain.ad(b"lost", hashes("lost", 5))
     c.publish(server)
     time.sleep(3)
     chain.head = kept
-    reindex(c, c.tmp + "/first")
-    need(lambda: chain.id in refusal(c), 60, "the refusal")
+    reindex(c, c.root + "/first")
+    wait("the refusal", lambda: chain.id in refusal(c), 60, 0.05)
     time.sleep(8)
     say(refusal(c))
     c.admin("provider", "accept-rollback", chain.id)
     c.admin("catalog", "open", "--force")
-    need(lambda: c.found(content, chain.id) == 5, 30, "the provider's content")
+    wait("the provider's content", lambda: c.found(content, chain.id) == 5, 30, 0.05)
     if CONTROL:
         chain.ad(b"later", hashes("later", 5))
         c.publish(server)
     time.sleep(5)
-    c.admin("catalog", "backup", c.tmp + "/second")
-    reindex(c, c.tmp + "/second")
+    c.admin("catalog", "backup", c.root + "/second")
+    reindex(c, c.root + "/second")
     if until(lambda: not refusal(c), 70, 1):
         return False, "the second reindex opens"
     say(refusal(c))

@@ -5,11 +5,10 @@ Both URLs are proxies to the same healthy index. The second adds 300 ms, and the
 another cluster gives each URL a quarter of its timeout, and never the longer try that a new reader makes. Gateways recover.
 CONTROL=1 leaves the delay out."""
 
-from rig import *
+from clients import *
 import collections
 import socket
 
-import common
 
 JS = """
 import { Hushdex } from './dist/index.js'
@@ -50,23 +49,23 @@ def proxy(port, target, delay):
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     there = hashes("a", 100)
     Publisher(c, "alice").publish("site", there)
-    urls = [proxy(c.port(), c.nodes[0].url, 0), proxy(c.port(), c.nodes[1].url, 0 if CONTROL else 0.3)]
-    w = common.World()
+    urls = [proxy(c.take_port(), c.nodes[0].url, 0), proxy(c.take_port(), c.nodes[1].url, 0 if CONTROL else 0.3)]
+    w = Workspace()
     try:
-        folder = w.js_client()
+        folder = js_client(w)
         open(folder + "/ask.mjs", "w").write(JS)
         js = subprocess.Popen(["node", "ask.mjs", *urls], cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
-        c.others.append(js)
+        c.children.append(js)
 
         def gateway():
-            return w.serve("gateway", c.port(), "--index", urls[0], "--index", urls[1], "--timeout", "1s", "--records-mib", "8")
+            return start_proxy(w, "gateway", c.take_port(), "--index", urls[0], "--index", urls[1], "--timeout", "1s", "--records-mib", "8")
 
         def ask(url, n):
             seen = collections.Counter()
-            for cid in cids(there[:n]):
+            for cid in cids_of(there[:n]):
                 if url:
                     status, body = fetch(url + "/routing/v1/providers/" + cid)
                     seen["HTTP %d" % status if status != 200 else "found" if json.loads(body)["Providers"] else "nobody"] += 1
@@ -84,10 +83,10 @@ def test():
         c.restore(c.path("backup"), "--reindex", "--same-index", "--keep", c.orders())
         if not c.open():
             raise SetupFailed("the index did not open")
-        c.healthy()
+        c.await_healthy()
         ask(old, 40), ask(None, 40)
         after = [ask(old, 20), ask(None, 20)]
-        say(fetch(old + "/routing/v1/providers/" + cids(there)[0])[1][:200])
+        say(fetch(old + "/routing/v1/providers/" + cids_of(there)[0])[1][:200])
         fresh = ask(gateway(), 20)
     finally:
         w.close()

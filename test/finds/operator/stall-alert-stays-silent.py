@@ -3,7 +3,7 @@
 
 All members' disks fill, while a provider has announced. Status says "nothing is being acknowledged", but the alert reads only the age
 of an OPEN round, and none can open, so its metric stays 0. No other rule of severity "page" has a reason to fire either.
-CONTROL=1 stalls acknowledgements by stopping two nodes. Needs root and a mount namespace (finds/run). Imports lib/rig.py."""
+CONTROL=1 stalls acknowledgements by stopping two nodes. Needs root and a mount namespace (finds/run)."""
 
 from rig import *
 
@@ -13,12 +13,12 @@ def gauge(procs, name):
 
 
 def test():
-    c = Cluster()
+    c = Cluster().plan()
     try:
         for m in c.members:
             os.mkdir(m.dir)
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100m", "disk", m.dir], check=True)
-        c.start().healthy()
+        c.start().await_healthy()
         p = Publisher(c, "provider")
         p.publish("a", hashes("a", 10))
         time.sleep(1)

@@ -8,17 +8,17 @@ from rig import *
 
 
 def test():
-    c = Cluster(fronts=2).start().healthy()
+    c = Cluster().plan(fronts=2).start().await_healthy()
     alice, there, absent = Publisher(c, "alice"), hashes("a", 10), hashes("absent", 10)
     alice.publish("site", there)
     first, second = c.fronts
     named = ["--expect", c.status()["name"]]
     time.sleep(2)
-    second.stop(signal.SIGKILL if CONTROL else signal.SIGTERM)
+    c.stop([second], signal.SIGKILL if CONTROL else signal.SIGTERM)
     time.sleep(4)
-    first.stop()
+    c.stop([first])
     first.start()
-    wait("front 1", lambda: first.ready()[0] == 200)
+    wait("front 1", lambda: first.get("/ready")[0] == 200)
     time.sleep(8)
     problems, fronts = c.status().get("problems"), c.count(absent, alice, via=c.fronts, flags=named)
     if c.count(there, alice, via=c.fronts, flags=named) != {"found": 10}:

@@ -11,18 +11,18 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
 
     def new_member() -> str:
-        c.members.append(c.plan("catalog", ["--nodes", "3"]))
+        c.members.append(c.add("catalog", ["--nodes", "3"]))
         return c.members[-1].start().mesh
 
     old, new = c.members[2].mesh, new_member()
     wrong = [new, old]
     if os.environ.get("MODE") == "four":
         c.admin("catalog", "add", new)
-        wrong = ["127.0.0.1:%d" % c.port(), new := new_member()]
-    code = c.admin("catalog", "replace", *([old, new] if CONTROL else wrong), must=False).returncode
+        wrong = ["127.0.0.1:%d" % c.take_port(), new := new_member()]
+    code = c.admin("catalog", "replace", *([old, new] if CONTROL else wrong), check=False).returncode
     c.admin("catalog", "history")
     members = [m["addr"] for m in c.status()["members"]]
     return code == 0 and old in members, "exit %d; %s was to go, and the members are %s" % (code, old, members)

@@ -17,7 +17,7 @@ MODE = os.environ.get("MODE", "unlist")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=[]).start().healthy()
+    c = Cluster().plan(worker_flags=[]).start().await_healthy()
     provider, removed = Publisher(c, "provider"), hashes("removed", 100)
     publisher = provider if MODE == "unlist" else Publisher(c, "publisher")
     c.admin("provider", "allow", provider.id)

@@ -12,22 +12,22 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content, backup = Publisher(c, "p"), hashes("a", 5), c.path("backup")
     c.admin("provider", "allow", p.id)
     p.publish("a", content)
     c.admin("catalog", "backup", backup)
     other = shutil.copytree(c.credentials, c.path("other-machine"))
-    c.plain("content", "deny", *cids(content), "--catalog", c.catalog(), "--credentials", other).check_returncode()
+    c.run("content", "deny", *cids_of(content), "--catalog", c.catalog(), "--credentials", other, check=False).check_returncode()
     c.stop(c.procs)
     away = c.workers[0]
-    c.workers[0] = c.plan("ingest", away.flags)
+    c.workers[0] = c.add("ingest", away.flags)
     c.procs.remove(away)
     first, second = "file://" + c.path("archive"), "file://" + c.path("second")
     for process in c.members + c.nodes:
         process.flags += ["--archive", first]
     c.restore(backup, "--reindex", "--nodes-stopped", "--keep", c.orders())
-    wait("the worker to be forgotten", lambda: c.admin("ingest", "forget", away.name, must=False, quiet=True).returncode == 0, 40, 1)
+    wait("the worker to be forgotten", lambda: c.admin("ingest", "forget", away.name, check=False, quiet=True).returncode == 0, 40, 1)
     wait("the opening", c.open, 0)
     c.admin("archive", "snapshot")
     p.publish("b", hashes("b", 1))
@@ -38,16 +38,30 @@ def test() -> tuple[bool, str]:
     say("the original:", c.count(content, p))
     c.stop(c.procs)
     if CONTROL:
-        point = int(c.plain("archive", "verify", "--archive", first, "--credentials", c.credentials).stdout.split("position ")[1].split(",")[0])
+        point = int(c.run("archive", "verify", "--archive", first, "--credentials", c.credentials, check=False).stdout.split("position ")[1].split(",")[0])
     for process in c.procs:
         process.wipe()
         process.flags = [second if flag == first else flag for flag in process.flags]
-    r = c.plain("catalog", "restore", "--archive", first, "--until", str(point), "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    r = c.run(
+        "catalog",
+        "restore",
+        "--archive",
+        first,
+        "--until",
+        str(point),
+        "--into",
+        second,
+        "--dir",
+        c.members[0].dir,
+        "--credentials",
+        c.credentials,
+        check=False,
+    )
     say(r.stdout, r.stderr)
     if r.returncode:
         return False, "the restore refuses"
     c.start()
-    until(lambda: all(node.ready()[0] == 200 for node in c.nodes), 20)
+    until(lambda: all(node.get("/ready")[0] == 200 for node in c.nodes), 20)
     got = c.count(content, p)
     return "found" in got, "5 CIDs were denied; the new index: %s; problems: %s" % (got, c.status().get("problems"))
 

@@ -16,11 +16,11 @@ MODE = "plain" if CONTROL else os.environ.get("MODE", "thief")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(worker_flags=["--open", "--poll", "2s"])
+    c = Cluster().plan(worker_flags=["--open", "--poll", "2s"])
     first, second = ("file://" + c.path(name) for name in ("archive", "archive-2"))
     for process in c.members + c.nodes:
         process.flags += ["--archive", first]
-    other, p, thief = (Publisher(c.start().healthy(), name) for name in ("other", "p", "p"))
+    other, p, thief = (Publisher(c.start().await_healthy(), name) for name in ("other", "p", "p"))
     other.publish("o", hashes("o", 5))
     c.admin("archive", "snapshot", quiet=True)
     other.publish("o2", hashes("o2", 5))
@@ -31,7 +31,7 @@ def test() -> tuple[bool, str]:
         gone = p.add("gone", hashes("gone", 5))
         p.missing.add(p.entries[gone])
         p.announce()
-        c.await_state(gone, "waiting")
+        c.await_state(gone, "waiting", seconds=60)
         c.admin("provider", "skip", p.id)
     (thief if MODE == "thief" else p).publish("a", remove=True)
     if MODE == "fork":
@@ -41,7 +41,21 @@ def test() -> tuple[bool, str]:
     for process in c.procs:
         process.dir += "-2"
         process.flags = [second if flag == first else flag for flag in process.flags]
-    r = c.plain("catalog", "restore", "--archive", first, "--until", str(point), "--into", second, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    r = c.run(
+        "catalog",
+        "restore",
+        "--archive",
+        first,
+        "--until",
+        str(point),
+        "--into",
+        second,
+        "--dir",
+        c.members[0].dir,
+        "--credentials",
+        c.credentials,
+        check=False,
+    )
     say(r.stdout + r.stderr)
     r.check_returncode()
     c.start()

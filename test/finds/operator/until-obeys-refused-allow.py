@@ -12,25 +12,25 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(members=5, program=os.environ["OLD_BIN_949F21B"] + "/hushdex")
+    c = Cluster().plan(members=5, program=os.environ["OLD_BIN_949F21B"] + "/hushdex")
     first, second = "file://" + c.path("archive"), "file://" + c.path("second")
     for process in c.members + c.nodes:
         process.flags += ["--archive", first]
-    p, q, a, b = Publisher(c.start().healthy(), "p"), Publisher(c, "q"), hashes("a", 5), hashes("b", 5)
+    p, q, a, b = Publisher(c.start().await_healthy(), "p"), Publisher(c, "q"), hashes("a", 5), hashes("b", 5)
     c.admin("archive", "snapshot")  # so that the archive begins before the point
     p.publish("a", a)
     q.publish("b", b)
     point = c.status()["acknowledged"]
-    c.admin("content", "deny", *cids(a))
+    c.admin("content", "deny", *cids_of(a))
     c.admin("provider", "deny", q.id)
     c.stop(c.procs)
-    c.bin = HUSHDEX
+    c.program = HUSHDEX
     c.start([process for process in c.procs if process is not c.members[4]])
     wait("a leader", lambda: c.status().get("leader"))
-    for order in () if CONTROL else (["content", "allow", *cids(a)], ["provider", "allow", q.id]):
-        if c.admin(*order, must=False).returncode == 0:
+    for order in () if CONTROL else (["content", "allow", *cids_of(a)], ["provider", "allow", q.id]):
+        if c.admin(*order, check=False).returncode == 0:
             raise SetupFailed("the command should be refused")
-    c.start().healthy()
+    c.start().await_healthy()
     # Status has saved a position that the archive may lack so far, and the restore would refuse. An acknowledgement waits for the archive.
     Publisher(c, "last").publish("c", hashes("c", 1))
     original = c.count(a, p), c.count(b, q)
@@ -39,11 +39,11 @@ def test() -> tuple[bool, str]:
         process.wipe()
         process.flags = [second if flag == first else flag for flag in process.flags]
     branch = ["--archive", first, "--until", str(point), "--into", second]
-    restored = c.plain("catalog", "restore", *branch, "--dir", c.members[0].dir, "--credentials", c.credentials)
+    restored = c.run("catalog", "restore", *branch, "--dir", c.members[0].dir, "--credentials", c.credentials, check=False)
     if restored.returncode:
         raise SetupFailed("the restore: " + restored.stdout + restored.stderr)
     c.start()
-    wait("the nodes", lambda: all(node.ready()[0] == 200 for node in c.nodes))
+    wait("the nodes", lambda: all(node.get("/ready")[0] == 200 for node in c.nodes))
     got = c.count(a, p), c.count(b, q)
     return got != original, "the denied content and provider are %s in the original, and %s in the new index" % (original, got)
 

@@ -12,32 +12,32 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(program=None if CONTROL else os.environ["OLD_BIN_949F21B"] + "/hushdex")
+    c = Cluster().plan(program=None if CONTROL else os.environ["OLD_BIN_949F21B"] + "/hushdex")
     folder = c.path("archive")
     archive = ["--archive", "file://" + folder]
     for process in c.members + c.nodes:
         process.flags += archive
-    p, content = Publisher(c.start().healthy(), "p"), hashes("a", 20)
+    p, content = Publisher(c.start().await_healthy(), "p"), hashes("a", 20)
     p.publish("a", content)
     c.admin("archive", "snapshot")
-    deny, restore = ["content", "deny", *cids(content[:1])], ["catalog", "restore", *archive, "--credentials", c.credentials]
+    deny, restore = ["content", "deny", *cids_of(content[:1])], ["catalog", "restore", *archive, "--credentials", c.credentials]
     subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "tmpfs", folder], check=True)
-    c.admin(*deny, "--wait", "1s", must=False)
+    c.admin(*deny, "--wait", "1s", check=False)
     c.stop(c.procs, signal.SIGKILL)
     subprocess.run(["umount", folder], check=True)
     for process in c.members + c.nodes:
         process.wipe()
-    c.plain(*restore, "--dir", c.members[0].dir, "--nodes-stopped").check_returncode()
-    c.start().healthy().admin(*deny)
+    c.run(*restore, "--dir", c.members[0].dir, "--nodes-stopped", check=False).check_returncode()
+    c.start().await_healthy().admin(*deny)
     c.stop(c.procs)
-    c.bin = HUSHDEX
-    c.start().healthy()
+    c.program = HUSHDEX
+    c.start().await_healthy()
     p.publish("b", hashes("b", 5))
     point = c.status()["acknowledged"]
     p.publish("b", remove=True)
-    verify = c.plain("archive", "verify", *archive, "--credentials", c.credentials)
-    r = c.plain(*restore, "--until", str(point), "--into", "file://" + c.path("second"), "--dir", c.path("drill"))
-    return r.returncode != 0, "verify exits with %d, and --until with %d: %s" % (verify.returncode, r.returncode, r.stderr.replace(c.dir + "/", ""))
+    verify = c.run("archive", "verify", *archive, "--credentials", c.credentials, check=False)
+    r = c.run(*restore, "--until", str(point), "--into", "file://" + c.path("second"), "--dir", c.path("drill"), check=False)
+    return r.returncode != 0, "verify exits with %d, and --until with %d: %s" % (verify.returncode, r.returncode, r.stderr.replace(c.root + "/", ""))
 
 
 private_namespaces()

@@ -263,18 +263,18 @@ def judged_again_long_after_a_reset(c):
 
 def cluster():
     """Runs the first half of every case, and upgrades."""
-    c = Cluster(release=os.environ["OLD_BIN_" + RELEASE.upper()])
+    c = Cluster().up(release=os.environ["OLD_BIN_" + RELEASE.upper()])
     if RELEASE == "f9691e9":
         c.delete_after("6s")
     halves.update({first.__name__: first(c) for first in cases})
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(next, halves.values()))
     c.upgrade()
-    for name in c.procs:
-        c.start(name)
+    for process in c.procs:
+        process.start()
     if RELEASE != "f9691e9":
         c.delete_after("6s")
-    need(lambda: len(c.try_find(hashes("any", 1))), 60, "lookups")
+    wait("lookups", lambda: len(c.try_records(hashes("any", 1))), 60, 0.05)
     return c
 
 

@@ -11,21 +11,21 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(program=os.environ["OLD_BIN_949F21B"] + "/hushdex")
+    c = Cluster().plan(program=os.environ["OLD_BIN_949F21B"] + "/hushdex")
     url = "file://" + c.path("archive")
     for process in c.members + c.nodes:
         process.flags += ["--archive", url]
-    c.start().healthy()
+    c.start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("a", 20)
     p.publish("a", content)
     if not CONTROL:
-        c.plain("catalog", "restore", "--archive", url, "--dir", c.path("mistake"), "--credentials", c.credentials)
+        c.run("catalog", "restore", "--archive", url, "--dir", c.path("mistake"), "--credentials", c.credentials, check=False)
         shutil.rmtree(c.path("mistake"))
         wait("the fence", lambda: "has taken this one's place" in str(c.status().get("problems")))
     c.admin("archive", "detach")
     p.publish("b", hashes("b", 3))
-    c.healthy().stop(c.procs)
-    c.bin = HUSHDEX
+    c.await_healthy().stop(c.procs)
+    c.program = HUSHDEX
     c.start()
     time.sleep(10)
     until(lambda: not c.status().get("problems"), 15, 1)

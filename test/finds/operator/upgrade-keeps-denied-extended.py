@@ -3,11 +3,11 @@
 
 Needs OLD_BIN_92966D8. CONTROL=1 denies it after the upgrade."""
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c = Cluster(release=os.environ["OLD_BIN_92966D8"])
+    c = Cluster().up(release=os.environ["OLD_BIN_92966D8"])
     chain, denied, content = Chain(), Key(), hashes("site", 1)
     chain.ad(b"site", content)
     chain.ad(extended=[(chain.key, [], b""), (denied, ["/dns4/e.example/tcp/1"], BITSWAP)])
@@ -15,12 +15,12 @@ def test():
     if not CONTROL:
         c.admin("provider", "deny", denied.id)
     c.upgrade()
-    for name in c.procs:
-        c.start(name)
-    need(lambda: c.admin("status", check=False).returncode == 0, 60, "the upgrade")
+    for process in c.procs:
+        process.start()
+    wait("the upgrade", lambda: c.admin("status", check=False).returncode == 0, 60, 0.05)
     if CONTROL:
         c.admin("provider", "deny", denied.id)
-    need(lambda: c.found(content, chain.id), 30, "the content")
+    wait("the content", lambda: c.found(content, chain.id), 30, 0.05)
     listed = not until(lambda: not c.found(content, denied.id), 15)
     return listed, "the denied provider is %s" % ("still in answers" if listed else "out of answers")
 

@@ -14,7 +14,7 @@ import random
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from ipni import *
+from rig import *
 
 RELEASE, FORMAT, UNDER_WAY = os.environ.get("RELEASE", "f9691e9"), os.environ.get("FORMAT", "compact"), os.environ.get("UNDER_WAY")
 HAS_FRONTS, HAS_TAKEDOWNS = RELEASE != "92966d8", RELEASE in ("202b94c", "f9691e9")
@@ -106,7 +106,7 @@ class Model:
             p.advertise(count)
             self.c.announce(p.server)
         for p in self.providers:
-            self.c.wait(p.chain.head, seconds=150)
+            self.c.await_state(p.chain.head, seconds=150)
 
     def expected(self, own_entries: bool = False) -> dict[str, set | str]:
         want: dict[bytes, set] = {h: set() for h in hashes("absent", 200) + [h for p in self.providers for h in sorted(p.ever)]}
@@ -183,14 +183,14 @@ def gateway(port: int) -> Reader:
 
 def start_readers(c: Cluster, version: str, program: str, port: int) -> dict[str, Reader]:
     """Builds one version's clients, and starts its relay and gateways, which keep running through all that follows."""
-    source, url, relay = c.tmp + "/" + version, (c.info.get("front") or c.info["find"])[0], "http://127.0.0.1:%d" % port
+    source, url, relay = c.root + "/" + version, (c.front_urls or c.find_urls)[0], "http://127.0.0.1:%d" % port
     os.mkdir(source)
     subprocess.run("git -C $SRC archive %s | tar -x" % version, shell=True, cwd=source, check=True)
     subprocess.run(["go", "build", "-trimpath", "-o", "reader", os.path.dirname(os.path.abspath(__file__)) + "/readers/main.go"], cwd=source, check=True)
     subprocess.run("npm ci --offline --ignore-scripts --silent && npm run build", shell=True, cwd=source + "/js", check=True, stdout=subprocess.DEVNULL)
-    for i, args in enumerate([("relay", "--index", url), ("gateway", "--index", c.info["find"][0]), ("gateway", "--relay", relay)]):
-        c.commands.append(subprocess.Popen([program, *args, "--listen", "127.0.0.1:%d" % (port + i)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-        need(lambda: request("http://127.0.0.1:%d/health" % (port + i))[0], 30, args[0])
+    for i, args in enumerate([("relay", "--index", url), ("gateway", "--index", c.find_urls[0]), ("gateway", "--relay", relay)]):
+        c.children.append(subprocess.Popen([program, *args, "--listen", "127.0.0.1:%d" % (port + i)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        wait(args[0], lambda: request("http://127.0.0.1:%d/health" % (port + i))[0], 30, 0.05)
     readers = {
         "find through the relay": command(program, "find", "--json", "--all", "--relay", relay),
         "gateway": gateway(port + 1),
@@ -202,14 +202,14 @@ def start_readers(c: Cluster, version: str, program: str, port: int) -> dict[str
 
 
 def start(c: Cluster, but: str = "") -> None:
-    for name in c.procs:
-        if name != but and not c.alive(name):
-            c.start(name)
+    for name in c.named():
+        if name != but and not c[name].running():
+            c[name].start()
     if but:
-        need(lambda: c.admin("catalog", "trust", check=False).returncode == 0, 30, "the operator's word, which a restart without a node needs")
-        need(lambda: len(c.try_find(hashes("any", 50))) == 50, 90, "lookups")
+        wait("the operator's word, which a restart without a node needs", lambda: c.admin("catalog", "trust", check=False).returncode == 0, 30, 0.05)
+        wait("lookups", lambda: len(c.try_records(hashes("any", 50))) == 50, 90, 0.05)
     else:
-        need(lambda: c.admin("status", check=False).returncode == 0, 120, "Healthy")
+        wait("Healthy", lambda: c.admin("status", check=False).returncode == 0, 120, 0.05)
 
 
 def conversion(c: Cluster) -> int | None:
@@ -240,52 +240,52 @@ def load(c: Cluster, model: Model) -> None:
 
 
 def restore(c: Cluster) -> None:
-    for name, p in c.procs.items():
-        c.kill(name)
-        shutil.rmtree(p["dir"])
-    policy = ["--keep", c.tmp + "/orders"] if HAS_TAKEDOWNS else ["--accept-rollback"]
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--reindex", "--same-index", "--nodes-stopped", *policy)
-    for name in c.procs:
-        c.start(name)
+    for p in c.procs:
+        p.kill()
+        shutil.rmtree(p.dir)
+    policy = ["--keep", c.root + "/orders"] if HAS_TAKEDOWNS else ["--accept-rollback"]
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--reindex", "--same-index", "--nodes-stopped", *policy)
+    for process in c.procs:
+        process.start()
     until(lambda: c.admin("catalog", "open", check=False).returncode == 0, 150, 1) or c.admin("catalog", "open")
     start(c)
 
 
 def test() -> tuple[list[str], str]:
-    c = Cluster("--format", FORMAT, *["--fronts", "1"] * HAS_FRONTS, nodes=6, release=os.environ["OLD_BIN_" + RELEASE.upper()])
+    c = Cluster().up("--format", FORMAT, *["--fronts", "1"] * HAS_FRONTS, nodes=6, release=os.environ["OLD_BIN_" + RELEASE.upper()])
     model, released = Model(c), os.environ["OLD_BIN_F9691E9"] + "/hushdex"
-    find = lambda program: command(program, "find", "--json", "--all", "--index", c.info["find"][0])
+    find = lambda program: command(program, "find", "--json", "--all", "--index", c.find_urls[0])
     finds = {"find of HEAD": find(HUSHDEX), "find of f9691e9": find(released)}
     others = start_readers(c, "f9691e9", released, PORT + 100) | start_readers(c, "HEAD", HUSHDEX, PORT + 110)
     if FORMAT == "ipni":
-        others["go-libipni"] = command(c.tmp + "/HEAD/reader", c.info["find"][0], c.info["ingest"][0])
+        others["go-libipni"] = command(c.root + "/HEAD/reader", c.find_urls[0], c.ingest_urls[0])
 
     def check(when: str, every: int = 100) -> None:
         model.check(when, finds)
         model.check(when, others, every)
 
     load(c, model)
-    model.check("under the release", {"its own find": find(c.program())})
+    model.check("under the release", {"its own find": find(c.program)})
     if RELEASE == "f9691e9":  # Its gateways take their copy of the records into the upgrade.
         model.check("under the release", {name: read for name, read in others.items() if RELEASE in name}, 100)
-    c.admin("catalog", "backup", c.tmp + "/backup")
+    c.admin("catalog", "backup", c.root + "/backup")
     if HAS_TAKEDOWNS:
-        shutil.copy(c.dir + "/credentials/admin/orders", c.tmp + "/orders")
+        shutil.copy(c.dir + "/credentials/admin/orders", c.root + "/orders")
 
     # The conversion waits while a node is down, so that node holds it at its start, and then in its middle.
     c.upgrade(signal.SIGKILL if os.environ.get("STOP") == "kill" else signal.SIGTERM)
     model.own_entries = RELEASE in ("92966d8", "1f2b03a")
     start(c, but="node-6")
     check("before the conversion")
-    c.start("node-6")
-    need(lambda: conversion(c), 120, "the conversion")
-    c.kill("node-6")
+    c["node-6"].start()
+    wait("the conversion", lambda: conversion(c), 120, 0.05)
+    c["node-6"].kill()
     check("with the conversion held up")
     held_at = conversion(c)
     c.upgrade()  # This crashes the new program.
     start(c, but="node-6")
-    c.start("node-6")
-    need(lambda: model.check("while it goes on", finds) or conversion(c) is None, 150, "the end of the conversion")
+    c["node-6"].start()
+    wait("the end of the conversion", lambda: model.check("while it goes on", finds) or conversion(c) is None, 150, 0.05)
     start(c)
     check("after the conversion", every=1 if os.environ.get("FULL") else 100)
     c.upgrade(signal.SIGTERM)

@@ -11,7 +11,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(program=os.environ["OLD_BIN_949F21B"] + "/hushdex").start().healthy()
+    c = Cluster().plan(program=os.environ["OLD_BIN_949F21B"] + "/hushdex").start().await_healthy()
     p, folder = Publisher(c, "p"), c.path("archive")
     p.publish("a", hashes("a", 5))
     os.mkdir(folder)
@@ -28,7 +28,7 @@ def test() -> tuple[bool, str]:
         c.start()
         p.publish("control", hashes("control", 5))
         c.stop(c.procs)
-    c.bin = HUSHDEX
+    c.program = HUSHDEX
     c.start()
     ad = p.add("b", hashes("b", 5))
     wait("an announce to be taken", lambda: p.announce()[0] == 204)

@@ -8,41 +8,42 @@ CONTROL=1 upgrades every node in place.
 
 import os
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 ENDLESS = os.environ.get("FROM") == "202b94c"
 OLD = os.environ["OLD_BIN_202B94C"] if ENDLESS else os.environ["OLD_BIN_F9691E9"]
 
 
-def scenario(c):
-    new, hx.HUSHDEX = hx.HUSHDEX, os.path.join(OLD, "hushdex")
-    c.plan(nodes=6).start()
-    cids = hx.cids("old", 200)
-    c.must_publish("old", cids)
+def scenario():
+    c = Cluster()
+    new, c.program = c.program, os.path.join(OLD, "hushdex")
+    c.plan(nodes=6, cache=64, patience=90, own_gids=True).start().await_healthy()
+    content = cids("old", 200)
+    c.publish_cids("old", content)
     time.sleep(3)
     names = [n["name"] for n in c.status()["map"]["groups"][0]["nodes"]]
-    left = [n for n in c.nodes if n.name in names and not hx.CONTROL]
+    left = [n for n in c.nodes if n.name in names and not CONTROL]
     upgraded = [p for p in c.procs if p not in left]
     for p in upgraded:
         p.kill()
     for n in [] if ENDLESS else left:
-        upgraded.append(c.add("node", n.name, n.flags))
+        upgraded.append(c.add("node", n.flags, name=n.name))
         n.snapshot(upgraded[-1].dir)
-    old, hx.HUSHDEX = hx.HUSHDEX, new
+    old, c.program = c.program, new
     for p in upgraded:
         p.start()
-    hx.wait("the worker", c.workers[0].ready, 30)
+    wait("the worker", c.workers[0].ready, 30)
     began = time.time()
-    acknowledged = c.publish("old", flags=["--remove"], timeout=50)
-    hx.HUSHDEX = old
-    shown = c.count(cids, nodes=left)[0] if acknowledged and left else 0
-    hx.HUSHDEX = new
+    acknowledged = c.publish_cids("old", flags=["--remove"], timeout=50, check=False)
+    c.program = old
+    shown = c.tally(content, via=left)[0] if acknowledged and left else 0
+    c.program = new
     if not acknowledged:
         for n in left:
             n.kill(), n.start()
-        c.must_publish("", timeout=20)
+        c.publish_cids("", timeout=20)
     return shown > 0, "the removal took %.0f s, and old nodes then showed %d of 200 hashes" % (time.time() - began, shown)
 
 
-hx.main(scenario)
+main(scenario)

@@ -10,21 +10,21 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(program=os.environ["OLD_BIN_949F21B"] + "/hushdex")
+    c = Cluster().plan(program=os.environ["OLD_BIN_949F21B"] + "/hushdex")
     archive = ["--archive", "file://" + c.path("archive")]
     for process in c.members + c.nodes:
         process.flags += archive
-    c.start().healthy()
+    c.start().await_healthy()
     Publisher(c, "provider").publish("a", hashes("a", 20))
     c.admin("archive", "snapshot")
     c.stop(c.procs)
     if not CONTROL:
         os.rename(c.path("archive/index"), c.path("volume"))
         os.symlink(c.path("volume"), c.path("archive/index"))
-    c.start().healthy().admin("archive", "verify")
+    c.start().await_healthy().admin("archive", "verify")
     c.stop(c.procs)
-    c.bin = HUSHDEX
-    r = c.plain("catalog", "restore", *archive, "--dir", c.path("restored"), "--credentials", c.credentials, "--nodes-stopped")
+    c.program = HUSHDEX
+    r = c.run("catalog", "restore", *archive, "--dir", c.path("restored"), "--credentials", c.credentials, "--nodes-stopped", check=False)
     return r.returncode != 0, "949f21bb verifies the archive; a restore exits with %d: %s" % (r.returncode, r.stderr)
 
 

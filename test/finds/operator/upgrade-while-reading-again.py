@@ -9,7 +9,7 @@ RELEASE names the commit, and needs OLD_BIN_F9691E9, OLD_BIN_202B94C, OLD_BIN_1F
 HOW=backup restores the release's backup with --reindex, in place of starting on its folders.
 KIND=reindex has the release in the middle of a reindex instead. CONTROL=1 lets the release finish first."""
 
-from ipni import *
+from rig import *
 
 RELEASE, BACKUP, REINDEX = os.environ.get("RELEASE", "f9691e9"), os.environ.get("HOW") == "backup", os.environ.get("KIND") == "reindex"
 FIRST = RELEASE == "92966d8"  # it has no --forget, and keeps no record of removals
@@ -124,7 +124,11 @@ class Scene:
     def differences(self, answers, final):
         """Names what is wrong. Before the end, that is removed content, and what B lacks though nobody dropped it."""
         for label, want in self.want.items():
-            got = [{(r["provider"], base64.b64decode(r["context_id"]), base64.b64decode(r["metadata"])) for r in answers[h]} for h in self.hashes(label) if h in answers]
+            got = [
+                {(r["provider"], base64.b64decode(r["context_id"]), base64.b64decode(r["metadata"])) for r in answers[h]}
+                for h in self.hashes(label)
+                if h in answers
+            ]
             if final:
                 wrong = len(got) < 4 or any(g != want for g in got) and not (label in self.either and not any(got))
             elif label in self.passing:
@@ -141,7 +145,7 @@ class Scene:
 
 
 def compare(c, scenes, final):
-    answers = c.try_find([h for s in scenes for label in s.want for h in s.hashes(label)])
+    answers = c.try_records([h for s in scenes for label in s.want for h in s.hashes(label)])
     return {d for s in scenes for d in s.differences(answers, final)}
 
 
@@ -152,33 +156,33 @@ def watch(c, scenes, seconds, done=lambda: False):
 
 
 def restart_workers(c, *flags):
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "1s", *flags)
-    need(lambda: c.ingest("/providers")[0] == 200, 30, "the workers")
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "1s", *flags)
+    wait("the workers", lambda: c.ask_worker("/providers")[0] == 200, 30, 0.05)
 
 
 def restore(c, backup):
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
     known = c.run("catalog", "restore", "--help").stdout
     flags = [flag for flag in ("--reindex", "--accept-rollback", "--nodes-stopped") if flag in known]
-    c.run("catalog", "restore", backup, "--dir", c.procs["catalog-1"]["dir"], *flags)
+    c.run("catalog", "restore", backup, "--dir", c["catalog-1"].dir, *flags)
 
 
 def start_all(c):
-    for name, p in c.procs.items():
-        c.start(name, *["--poll", "2s"] * (p["role"] == "ingest"))
-    need(lambda: c.ingest("/providers")[0] == 200, 90, "the cluster")
+    for p in c.procs:
+        p.start(*["--poll", "2s"] * (p.role == "ingest"))
+    wait("the cluster", lambda: c.ask_worker("/providers")[0] == 200, 90, 0.05)
 
 
 def interrupt(c, scenes):
     """Has the release begin each reset."""
     if REINDEX:
-        c.admin("catalog", "backup", c.tmp + "/first")
-        restore(c, c.tmp + "/first")
+        c.admin("catalog", "backup", c.root + "/first")
+        restore(c, c.root + "/first")
         for s in scenes:
             s.hold_up()
         return start_all(c)
@@ -186,8 +190,8 @@ def interrupt(c, scenes):
     restart_workers(c, "--hide-after", "2s", "--delete-after", "4s")
     for s in silent:
         s.server.stop()
-    deleted = lambda s: c.ingest("/sync/status/" + s.a.id)[0] == 204 and c.ingest("/providers/" + s.a.id)[0] == 404
-    need(lambda: all(map(deleted, silent)), 90, "the deletions")
+    deleted = lambda s: c.ask_worker("/sync/status/" + s.a.id)[0] == 204 and c.ask_worker("/providers/" + s.a.id)[0] == 404
+    wait("the deletions", lambda: all(map(deleted, silent)), 90, 0.05)
     restart_workers(c)
     for s in scenes:
         s.hold_up()
@@ -195,17 +199,17 @@ def interrupt(c, scenes):
 
 
 def test():
-    c = Cluster(release=os.environ["OLD_BIN_" + RELEASE.upper()])
+    c = Cluster().up(release=os.environ["OLD_BIN_" + RELEASE.upper()])
     scenes = [Scene(c, kind, stall) for kind in KINDS for stall in STALLS]
     interrupt(c, scenes)
     for s in [s for s in scenes if CONTROL or s.stall == "done"]:
-        c.wait(s.chain.head, seconds=90)
+        c.await_state(s.chain.head, seconds=90)
     time.sleep(5)
     if BACKUP:
-        c.admin("catalog", "backup", c.tmp + "/backup")
+        c.admin("catalog", "backup", c.root + "/backup")
     c.upgrade()
     if BACKUP:
-        restore(c, c.tmp + "/backup")
+        restore(c, c.root + "/backup")
     start_all(c)
     for s in scenes:
         s.replay()

@@ -10,17 +10,17 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     archive = ["--archive", "file://" + c.path("archive")]
     for process in c.members + c.nodes:
         process.flags += archive
-    Publisher(c.start().healthy(), "p").publish("a", hashes("a", 5))
+    Publisher(c.start().await_healthy(), "p").publish("a", hashes("a", 5))
     c.admin("archive", "verify")
     c.stop(c.procs, signal.SIGKILL)
     shutil.rmtree(c.path("archive/log"))
     if CONTROL:
         os.mkdir(c.path("archive/log"))
-    r = c.plain("archive", "verify", *archive, "--credentials", c.credentials)
+    r = c.run("archive", "verify", *archive, "--credentials", c.credentials, check=False)
     return r.returncode != 1, "exit %d: %s" % (r.returncode, r.stderr)
 
 

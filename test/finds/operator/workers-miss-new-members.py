@@ -9,21 +9,21 @@ from rig import *
 
 
 def test():
-    c = Cluster(workers=2).start().healthy()
+    c = Cluster().plan(workers=2).start().await_healthy()
     p = Publisher(c, "provider")
     p.publish("a", hashes("a", 100))
     leader = next(m for m in c.members if m.mesh == c.status()["leader"])
     for old in [m for m in c.members if m is not leader][: 1 if CONTROL else 2]:
-        new = c.members[c.members.index(old)] = c.plan("catalog", [])
+        new = c.members[c.members.index(old)] = c.add("catalog", [])
         new.start()
         c.admin("catalog", "replace", old.mesh, new.mesh)
-        old.stop()
-        c.healthy()
+        c.stop([old])
+        c.await_healthy()
     time.sleep(15)
     p.publish("b", hashes("b", 100))
-    if c.healthy().status()["leader"] != leader.mesh:
+    if c.await_healthy().status()["leader"] != leader.mesh:
         raise SetupFailed("the lead has changed")
-    leader.stop(signal.SIGKILL)
+    c.stop([leader], signal.SIGKILL)
     ad, end = p.add("c", hashes("c", 100)), time.time() + 70
     while time.time() < end and (p.announce()[0] != 204 or c.state(ad) != "acknowledged"):
         time.sleep(1)
@@ -33,7 +33,7 @@ def test():
     if not status.get("leader"):
         raise SetupFailed("the catalog has no leader")
     return time.time() >= end, "the catalog has a leader; the workers' /ready: %s; a new advertisement is %s" % (
-        [w.ready()[0] for w in c.workers],
+        [w.get("/ready")[0] for w in c.workers],
         "not taken in 70 s" if time.time() >= end else "acknowledged",
     )
 

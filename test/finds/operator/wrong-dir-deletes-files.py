@@ -10,7 +10,7 @@ from rig import *
 
 
 def test():
-    c = Cluster()
+    c = Cluster().plan()
     files = []
     for process, name in (c.workers[0], "spool/mail/inbox"), (c.workers[0], "keys/server.pem"), (c.nodes[0], "trash/report.txt"):
         files.append(os.path.join(process.dir + ("-other" if CONTROL else ""), name))
@@ -23,8 +23,8 @@ def test():
     end = time.time() + (20 if CONTROL else 90)
     while time.time() < end and any(p.running() for p in misled):
         time.sleep(1)
-    left = [name for _, _, names in os.walk(c.dir) for name in names]
-    gone = [os.path.relpath(f, c.dir) for f in files if os.path.basename(f) not in left]
+    left = [name for _, _, names in os.walk(c.root) for name in names]
+    gone = [os.path.relpath(f, c.root) for f in files if os.path.basename(f) not in left]
     refused = lambda p, name: not p.running() and 'holds "' + name in open(p.log).read()
     wrong = [p.name for p, name in zip(misled, ("spool/mail", "trash/report.txt")) if not (p.running() if CONTROL else refused(p, name))]
     return gone or wrong, "deleted: %s; did not do as it should: %s" % (gone or "nothing", wrong or "none")

@@ -10,16 +10,16 @@ from rig import *
 
 
 def test():
-    c = Cluster(member_flags=["--log-retention", "1", "--format", "ipni"]).start().healthy()
+    c = Cluster().plan(member_flags=["--log-retention", "1", "--format", "ipni"]).start().await_healthy()
     trial = Publisher(c, "trial")
     for i in range(12):
         trial.publish("t%d" % i, hashes("t%d" % i, 100000))
     for _ in range(3):
         leader = next(m for m in c.members if m.mesh == c.status()["leader"])
-        leader.stop()
+        c.stop([leader])
         leader.start()
         time.sleep(1)
-        c.healthy()
+        c.await_healthy()
     trial.publish("last", hashes("last", 10))
     time.sleep(3)
     c.stop(c.procs)
@@ -29,18 +29,18 @@ def test():
     for process in c.procs:
         process.wipe()
 
-    c.start().healthy()
+    c.start().await_healthy()
     p = Publisher(c, "provider")
     content = hashes("a", 1000)
     p.publish("a", content)
     follower = next(m for m in c.members if m.mesh != c.status()["leader"])
-    follower.stop()
+    c.stop([follower])
     right = follower.dir
     follower.dir += "-empty" if CONTROL else "-trial"
     follower.start()
     time.sleep(10)
     say("with the wrong folder:", c.status()["problems"][:1])
-    follower.stop()
+    c.stop([follower])
     follower.dir = right
     c.start()
     time.sleep(15)

@@ -8,15 +8,15 @@ every one of those, so the newest always holds it back. commit also gives way to
 CONTROL=1 adds the uploads to another context.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
-    c, stop, old = Cluster(), threading.Event(), hashes("old", 5)
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c, stop, old = Cluster().up(), threading.Event(), hashes("old", 5)
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("overwrite", context="site", label="old", n=5))
     uploads = []
 

@@ -8,22 +8,22 @@ Cause: stopLacking (publisher/lacking.go) compares the index's count of now with
 So it takes the folder's own newer additions for a lost branch's.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
-    c, stop, old = Cluster(), threading.Event(), hashes("old", 5)
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c, stop, old = Cluster().up(), threading.Event(), hashes("old", 5)
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="logo", n=1))
-    shutil.copytree(s.dir, c.tmp + "/backup")
+    shutil.copytree(s.dir, c.root + "/backup")
     s.must("wait", ad=s.must("add", context="lost", n=1))
     s.kill()
     if not CONTROL:
         shutil.rmtree(s.dir)
-        os.rename(c.tmp + "/backup", s.dir)
+        os.rename(c.root + "/backup", s.dir)
     s.start()
     s.must("wait", ad=s.must("overwrite", context="site", label="old", n=5))
 
@@ -36,7 +36,9 @@ def test() -> tuple[bool, str]:
     uploader.start()
     began = time.time()
     if os.environ.get("MODE") != "service":
-        run = c.run("publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--timeout", "70s", "--context", "site", "--replace", cid("new"), check=False)
+        run = c.run(
+            "publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--timeout", "70s", "--context", "site", "--replace", cid_of("new"), check=False
+        )
         said = "publish exits with %d: %s" % (run.returncode, run.stderr[-250:])
     else:
         said = "Wait gives %d %s" % s.call("wait", ad=s.must("replace", context="site", label="new", n=5), timeout="70s")

@@ -8,17 +8,17 @@ Cause: finishReplacements (publisher/finish.go) confines settling.run to the fam
 moment when none of those targets has any replacement under way, later ones included. No other replacement is looked at until then.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 CONTEXTS = 1 if os.environ.get("MODE") == "hot" else 200
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c = Cluster().up()
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="site", n=5))
     stop = threading.Event()
 
@@ -31,15 +31,15 @@ def test() -> tuple[bool, str]:
     threading.Thread(target=feed, daemon=True).start()
     time.sleep(3)
     if CONTEXTS > 1:
-        for name in c.named("ingest"):
-            c.kill(name)
+        for worker in c.workers:
+            worker.kill()
         time.sleep(20)
-        for name in c.named("ingest"):
-            c.start(name)
+        for worker in c.workers:
+            worker.start()
         s.must("wait", ad=s.must("add", context="upload", n=1))
         time.sleep(10)
     began, ad = time.time(), s.must("replace", context="site", label="new", n=5)
-    c.wait(ad)
+    c.await_state(ad)
     first = time.time() - began
     code, said = s.call("wait", ad=ad, timeout="70s")
     took, old = time.time() - began, c.found(hashes("site", 5), s.id)

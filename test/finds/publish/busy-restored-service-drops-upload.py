@@ -7,34 +7,34 @@ Promise (B1, P7; docs/providers.md): a copy that "lacks content that was added t
 Cause: safeStage (publisher/lacking.go) compares the index's count with countGiven, which also counts additions that the index has yet to read.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 RATE = float(os.environ.get("RATE", "20"))
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c = Cluster().up()
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     argv = ["publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url]
     site = ["--context", "site", "--protocol", "bitswap"]
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="site", n=5))
     s.kill()
     # --serve finishes no replacement, which holds the first stage open as a large one would.
     server = subprocess.Popen([HUSHDEX, *argv, "--listen", s.url[7:], "--serve"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-    c.commands.append(server)
+    c.children.append(server)
     server.stdout.readline()
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "2s")
-    need(lambda: request(s.ingest + "/ready")[0] == 200, 30, "the worker")
-    c.run(*argv, *site, "--timeout", "1ms", "--replace", cid("new/0"), check=False)
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "2s")
+    wait("the worker", lambda: request(s.ingest + "/ready")[0] == 200, 30, 0.05)
+    c.run(*argv, *site, "--timeout", "1ms", "--replace", cid_of("new/0"), check=False)
     shutil.copytree(s.dir, s.dir + ".backup")
-    c.run(*argv, *site, "--timeout", "1ms", cid("upload/0"), check=False)
-    c.wait(open("%s/v1/%s/head" % (s.dir, s.id)).read().strip())
-    need(lambda: c.found(hashes("upload", 1), s.id), 0, "the upload")
+    c.run(*argv, *site, "--timeout", "1ms", cid_of("upload/0"), check=False)
+    c.await_state(open("%s/v1/%s/head" % (s.dir, s.id)).read().strip())
+    wait("the upload", lambda: c.found(hashes("upload", 1), s.id), 0)
     server.kill()
     server.wait()
     shutil.rmtree(s.dir)

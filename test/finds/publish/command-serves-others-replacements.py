@@ -7,17 +7,17 @@ Promise (P2, P9): "`hushdex publish --dir` may use the same folder at the same t
 Cause: settling.run (publisher/settle.go) goes round again whenever appendStages has moved any replacement on, also one that is not in `mine`.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 RATE = float(os.environ.get("RATE", "20"))
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c = Cluster().up()
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="first", n=1))
 
     def feed() -> None:
@@ -28,7 +28,7 @@ def test() -> tuple[bool, str]:
     threading.Thread(target=feed, daemon=True).start()
     time.sleep(2)
     began = time.time()
-    r = c.run("publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--timeout", "60s", "--context", "logo", cid("logo/0"), check=False)
+    r = c.run("publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--timeout", "60s", "--context", "logo", cid_of("logo/0"), check=False)
     seen = "publish exits with %d after %.0f s, and %d of its 1 hash is listed: %s"
     return r.returncode != 0, seen % (r.returncode, time.time() - began, c.found(hashes("logo", 1), s.id), r.stderr[-130:])
 

@@ -8,13 +8,13 @@ Promise (P2, P5, C1; `publish --help`): a context keeps its last protocol, and a
 Cause: settling.correct (publisher/inherited.go) compares the addition with the metadata of the target, which the replacement has yet to reach.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, site = Cluster(), hashes("new site", 50)
-    folder, backup = c.tmp + "/chain", c.tmp + "/backup"
-    argv = ["publish", "--ingest", c.info["ingest"][0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
+    c, site = Cluster().up(), hashes("new site", 50)
+    folder, backup = c.root + "/chain", c.root + "/backup"
+    argv = ["publish", "--ingest", c.ingest_urls[0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
     refusing = threading.Event()
 
     class Proxy(QuietHandler):
@@ -23,7 +23,7 @@ def test() -> tuple[bool, str]:
             if refusing.is_set() and self.path.endswith("from=" + b"replacing-".hex()):
                 self.reply(503)
                 return
-            worker = http.client.HTTPConnection(c.info["ingest"][0].removeprefix("http://"))
+            worker = http.client.HTTPConnection(c.ingest_urls[0].removeprefix("http://"))
             worker.request(self.command, self.path, body, dict(self.headers))
             r = worker.getresponse()
             self.reply(r.status, r.read(), {k: v for k, v in r.getheaders() if k.startswith("Hushdex")})
@@ -37,24 +37,27 @@ def test() -> tuple[bool, str]:
         return c.run(*argv, "--timeout", timeout, "--context", context, *args, check=check)
 
     def protocols() -> list[str]:
-        return sorted({name for records in c.find(site) for r in records for name in r["protocols"]})
+        return sorted({name for records in c.records(site) for r in records for name in r["protocols"]})
 
-    publish("logo", "--addr", "/dns4/a.example/tcp/443/https", cid("logo"))
+    publish("logo", "--addr", "/dns4/a.example/tcp/443/https", cid_of("logo"))
     shutil.copytree(folder, backup)
-    publish("lost", cid("lost"))
+    publish("lost", cid_of("lost"))
     if not CONTROL:
         shutil.rmtree(folder)
         shutil.copytree(backup, folder)
-    publish("photos", cid("photo"), check=False)
-    publish("site", cid("old site"))
+    publish("photos", cid_of("photo"), check=False)
+    publish("site", cid_of("old site"))
 
     refusing.set()
     publish("site", "--replace", "--protocol", "http", *(str(Cid(b"\x01\x55" + h)) for h in site), timeout="4s", check=False)
-    need(lambda: protocols() == ["transport-ipfs-gateway-http"], 10, "the first stage")
+    wait("the first stage", lambda: protocols() == ["transport-ipfs-gateway-http"], 10, 0.05)
     refusing.clear()
-    last = publish("site", cid("new page"), check=False)
+    last = publish("site", cid_of("new page"), check=False)
     say(last.stderr)
-    return protocols() != ["transport-ipfs-gateway-http"], "the addition exited with %d; the content that was published over HTTP has %s" % (last.returncode, protocols())
+    return protocols() != ["transport-ipfs-gateway-http"], "the addition exited with %d; the content that was published over HTTP has %s" % (
+        last.returncode,
+        protocols(),
+    )
 
 
 main(test)

@@ -11,21 +11,22 @@ import os
 import signal
 import subprocess
 import time
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, tries, size = w.up(), int(os.environ.get("TRIES", "150")), int(os.environ.get("SIZE", "200"))
-    whole = hx.cids("repo", size)
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, tries, size = start_index(w), int(os.environ.get("TRIES", "150")), int(os.environ.get("SIZE", "200"))
+    whole = cids("repo", size, "-")
     sample, half, bad, told = whole[:: max(1, size // 100)], w.write("half", whole[: size // 2]), 0, ""
-    fill = ["--context", "repo", "--addr", hx.ADDR, "--file", w.write("whole", whole)]
-    head = w.path("chain", "v1", hx.provider_of(index.must_publish("chain", *fill)), "head")
+    fill = ["--context", "repo", "--addr", ADDR, "--file", w.write("whole", whole)]
+    head = w.path("chain", "v1", provider_of(run_publish(index, "chain", *fill)), "head")
     for _ in range(tries):
         before = open(head).read()
-        script = ("trap '' INT; " if hx.CONTROL else "") + 'cat "$0"; exec sleep %s' % (0.8 if hx.CONTROL else 60)
+        script = ("trap '' INT; " if CONTROL else "") + 'cat "$0"; exec sleep %s' % (0.8 if CONTROL else 60)
         producer = subprocess.Popen(["sh", "-c", script, half], stdout=subprocess.PIPE, preexec_fn=os.setpgrp)
         run = subprocess.Popen(
-            [hx.HUSHDEX, *index.publish_argv("chain", "--context", "repo", "--replace", "-")],
+            [HUSHDEX, *publish_argv(index, "chain", "--context", "repo", "--replace", "-")],
             stdin=producer.stdout,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
@@ -39,12 +40,12 @@ def scenario(w):
         said = run.communicate(timeout=30)[1]
         producer.wait()
         if open(head).read() != before:
-            index.must_publish("chain", "--context", "other", hx.cid("unrelated"))
-            if index.absent(sample):
+            run_publish(index, "chain", "--context", "other", cid_of("unrelated"))
+            if count_absent(index, sample):
                 bad, told = bad + 1, "exit %d: %s" % (run.returncode, said)
-            index.must_publish("chain", *fill)
+            run_publish(index, "chain", *fill)
     print(told)
     return bad > 0, "after %d of %d interrupted runs, the unread half of the context was withdrawn" % (bad, tries)
 
 
-hx.main(scenario)
+main(scenario)

@@ -5,23 +5,24 @@ It even prints that the CID is left as it is. By the denylist specification, lat
 CONTROL=1 joins the two files first.
 """
 
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, (bad, ours) = w.up(), hx.cids("x", 2)
-    index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, bad, ours)
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, (bad, ours) = start_index(w), cids("x", 2, "-")
+    run_publish(index, "chain", "--context", "site", "--addr", ADDR, bad, ours)
     upstream, local = ["/ipfs/" + bad, "/ipfs/" + ours], ["!/ipfs/" + ours]
     files = (
         ["--file", w.write("all.deny", upstream + local)]
-        if hx.CONTROL
+        if CONTROL
         else ["--file", w.write("10-upstream.deny", upstream), "--file", w.write("20-local.deny", local)]
     )
-    r = index.admin("content", "deny", *files)
-    print(r.stderr.splitlines()[0].replace(w.tmp, "."), r.stdout, sep="\n", end="")
-    hx.need(r.returncode == 0 and index.find([bad])[0].get("reason") == "denied", "the denial failed")
-    denied = index.find([ours])[0].get("reason") == "denied"
+    r = index.admin("content", "deny", *files, check=False)
+    print(r.stderr.splitlines()[0].replace(w.root, "."), r.stdout, sep="\n", end="")
+    require(r.returncode == 0 and answers(index, [bad])[0].get("reason") == "denied", "the denial failed")
+    denied = answers(index, [ours])[0].get("reason") == "denied"
     return denied, "the excepted CID is " + ("denied" if denied else "still found")
 
 
-hx.main(scenario)
+main(scenario)

@@ -7,31 +7,31 @@ Promise (P8; providers.md): before a chain first goes to another index, `publish
 Cause: chain.Address (publisher/recipient.go) takes any index with a known name for the same one. The name is Lineage.Origin, which every restore keeps.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    real, staging = Cluster(), Cluster(port=PORT + 100)
+    real, staging = Cluster().up(), Cluster().up(port=PORT + 100)
     real.back_up()
     if not CONTROL:
-        for name, p in staging.procs.items():
-            staging.kill(name)
-            shutil.rmtree(p["dir"])
+        for p in staging.procs:
+            p.kill()
+            shutil.rmtree(p.dir)
         shutil.rmtree(staging.dir + "/credentials")
         shutil.copytree(real.dir + "/credentials", staging.dir + "/credentials")
-        staging.run("catalog", "restore", real.tmp + "/backup", "--dir", staging.procs["catalog-1"]["dir"], "--accept-rollback", "--reindex", "--nodes-stopped")
-        for name in staging.procs:
-            staging.start(name)
-        staging.open(90)
+        staging.run("catalog", "restore", real.root + "/backup", "--dir", staging["catalog-1"].dir, "--accept-rollback", "--reindex", "--nodes-stopped")
+        for process in staging.procs:
+            process.start()
+        staging.open(90, 0.05, check=True)
 
     def publish(c: Cluster, context: str) -> subprocess.CompletedProcess[str]:
-        flags = ["--dir", real.tmp + "/chain", "--addr", "/dns4/a.example/tcp/1", "--timeout", "60s", "--context", context]
-        return c.run("publish", "--ingest", c.info["ingest"][0], *flags, cid(context + "/0"), check=c is real)
+        flags = ["--dir", real.root + "/chain", "--addr", "/dns4/a.example/tcp/1", "--timeout", "60s", "--context", context]
+        return c.run("publish", "--ingest", c.ingest_urls[0], *flags, cid_of(context + "/0"), check=c is real)
 
     publish(real, "private")
     run = publish(staging, "test")
     say(run.stderr)
-    leaked = bool(staging.find(hashes("private", 1))[0])
+    leaked = bool(staging.records(hashes("private", 1))[0])
     return leaked, "publish exits with %d, and the second index %s what was published to the first" % (run.returncode, "lists" if leaked else "lacks")
 
 

@@ -5,7 +5,7 @@ The row is taken for a header. `content deny` exits 0 and leaves that content se
 CONTROL=1 puts the same row second, where it stops the command and is named, as the manual says.
 """
 
-import hx
+from kit import *
 
 URL = "https://ipfs.io/ipfs/%s"
 FORMS = {
@@ -18,22 +18,23 @@ FORMS = {
 }
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for name, (odd, usual) in FORMS.items():
-        a, b, c = names = hx.cids(name, 3)
+        a, b, c = names = cids(name, 3, "-")
         rows = [odd(a), usual % b, usual % c]
-        listing = w.write("list.txt", [rows[1], rows[0], rows[2]] if hx.CONTROL else rows)
-        index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, *names)
-        deny = index.admin("content", "deny", "--file", listing)
-        missed = deny.returncode == 0 and "line 1" not in deny.stderr and index.find([a])[0].get("reason") != "denied"
-        index.admin("content", "allow", *names)
-        r = index.publish("chain", "--context", "site", "--replace", "--file", listing)
-        lost = r.returncode == 0 and "line 1" not in r.stderr and index.absent([a]) == 1
+        listing = w.write("list.txt", [rows[1], rows[0], rows[2]] if CONTROL else rows)
+        run_publish(index, "chain", "--context", "site", "--addr", ADDR, *names)
+        deny = index.admin("content", "deny", "--file", listing, check=False)
+        missed = deny.returncode == 0 and "line 1" not in deny.stderr and answers(index, [a])[0].get("reason") != "denied"
+        index.admin("content", "allow", *names, check=False)
+        r = run_publish(index, "chain", "--context", "site", "--replace", "--file", listing, check=False)
+        lost = r.returncode == 0 and "line 1" not in r.stderr and count_absent(index, [a]) == 1
         print("%-20s deny exits %d, still served: %s; publish exits %d, withdrawn: %s" % (name, deny.returncode, missed, r.returncode, lost))
         if missed or lost:
             shown.append(name)
     return bool(shown), "%d of %d forms of first row were dropped in silence" % (len(shown), len(FORMS))
 
 
-hx.main(scenario)
+main(scenario)

@@ -7,23 +7,23 @@ Promise (P5, P10): content in both the old and the new stays listed throughout, 
 Risk: each keeps the temporary context of the one before, so the last waits for ever unless makeRoom (publisher/overridden.go) frees it.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 N = int(os.environ.get("N", "1000"))
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c = Cluster().up()
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     old, shared = hashes("site", 5), hashes("new", 5)
     s.must("wait", ad=s.must("add", context="site", n=5))
     c.admin("provider", "quota", s.id, "--hashes", str(N * 7 // 2))
     workers = [] if CONTROL else c.named("ingest")
     for name in workers:
-        c.kill(name)
+        c[name].kill()
     for i in range(12):
         last = s.must("replace", context="site", label="new", n=N + i)
         if CONTROL:
@@ -38,12 +38,12 @@ def test() -> tuple[bool, str]:
     reader = threading.Thread(target=read)
     reader.start()
     for name in workers:
-        c.start(name)
+        c[name].start()
     code, said = s.call("wait", ad=last, timeout="120s")
     done.set()
     reader.join()
     dips = sum(now < before for before, now in zip(counts, counts[1:]))
-    held = [x["Hashes"] for x in c.get("/providers/%s/contexts" % s.id)["Contexts"]]
+    held = [x["Hashes"] for x in c.worker_json("/providers/%s/contexts" % s.id)["Contexts"]]
     seen = "Wait gives %d %s; shared content was unlisted %d times in %d looks; %d old hashes are listed, and the contexts hold %s"
     left = c.found(old, s.id)
     return code != 200 or dips > 0 or left > 0 or held != [N + 11], seen % (code, said[:200], dips, len(counts), left, held)

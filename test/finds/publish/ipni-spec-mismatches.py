@@ -10,41 +10,44 @@ CONTROL=1 spells each the way that go-libipni's users do.
 """
 
 import json
-import hx
+from kit import *
 
 MIRROR = ["/dns4/mirror.example/tcp/4001"]
 
 
-def scenario(w):
-    index, gateway, mirror, c = w.up(), "127.0.0.1:%d" % (hx.PORT + 30), hx.Key(), hx.CONTROL
-    w.start([hx.HUSHDEX, "gateway", "--index", index.index, "--listen", gateway, "--records-mib", "16"])
-    publishers = (hx.Publisher(w, index, port) for port in range(hx.PORT + 31, hx.PORT + 40))
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, gateway, mirror, c = start_index(w), "127.0.0.1:%d" % (PORT + 30), Key(), CONTROL
+    w.background([HUSHDEX, "gateway", "--index", ",".join(index.find_urls), "--listen", gateway, "--records-mib", "16"])
+    servers = (index.serve(Chain()) for _ in range(9))
 
-    def listed(p, name, protocol=""):
-        p.announce()
-        hx.need(hx.until(lambda: p.status().get("State") in ("acknowledged", "rejected"), 30), "no verdict")
+    def add(context, names=(), metadata=BITSWAP, **more):
+        p.ad(context, [mh(name.encode()) for name in names] or None, metadata=metadata, addrs=[ADDR], **more)
+
+    def listed(name, protocol=""):
+        index.announce(server)
+        require(until(lambda: index.state(p.head) in ("acknowledged", "rejected"), 30), "no verdict")
         return [
-            r["ID"]
-            for r in json.loads(hx.http_call("http://%s/routing/v1/providers/%s?filter-protocols=%s" % (gateway, hx.cid(name), protocol))[1])["Providers"]
+            r["ID"] for r in json.loads(http_call("http://%s/routing/v1/providers/%s?filter-protocols=%s" % (gateway, cid_of(name), protocol))[1])["Providers"]
         ]
 
     wrong = {}
-    p = next(publishers)
-    p.add(b"a", ["one"])
-    p.add(b"", metadata=b"", extended=[(p.key, [hx.ADDR], b""), (mirror, MIRROR, hx.BITSWAP)])
-    p.add(b"a", extended=[(p.key, [hx.ADDR], b"")] if c else [], override=True)
-    wrong["empty-override"] = listed(p, "one") != [p.key.id]
+    p = (server := next(servers)).chain
+    add(b"a", ["one"])
+    add(b"", metadata=b"", extended=[(p.key, [ADDR], b""), (mirror, MIRROR, BITSWAP)])
+    add(b"a", extended=[(p.key, [ADDR], b"")] if c else [], override=True)
+    wrong["empty-override"] = listed("one") != [p.key.id]
 
-    p = next(publishers)
-    p.add(b"a", ["two"], extended=[(p.key, [hx.ADDR], b"")] + ([] if c else [(mirror, [], hx.HTTP)]))
-    wrong["no-addresses"] = listed(p, "two") != [p.key.id]
+    p = (server := next(servers)).chain
+    add(b"a", ["two"], extended=[(p.key, [ADDR], b"")] + ([] if c else [(mirror, [], HTTP)]))
+    wrong["no-addresses"] = listed("two") != [p.key.id]
 
-    p = next(publishers)
-    p.add(b"a", ["three"], metadata=hx.HTTP)
-    p.add(b"", metadata=hx.BITSWAP, extended=[(p.key, [hx.ADDR], b""), (mirror, MIRROR, hx.BITSWAP if c else b"")])
-    wrong["ad-metadata"] = mirror.id not in listed(p, "three", "transport-bitswap")
+    p = (server := next(servers)).chain
+    add(b"a", ["three"], metadata=HTTP)
+    add(b"", metadata=BITSWAP, extended=[(p.key, [ADDR], b""), (mirror, MIRROR, BITSWAP if c else b"")])
+    wrong["ad-metadata"] = mirror.id not in listed("three", "transport-bitswap")
 
-    p = next(publishers)
+    p = (server := next(servers)).chain
     put = p.put
 
     def without_metadata(value):
@@ -53,14 +56,14 @@ def scenario(w):
         return put(value)
 
     p.put = put if c else without_metadata
-    p.add(b"a", ["four"], extended=[(p.key, [hx.ADDR], b""), (mirror, MIRROR, b"")])
-    wrong["omitted-field"] = p.key.id not in listed(p, "four")
+    add(b"a", ["four"], extended=[(p.key, [ADDR], b""), (mirror, MIRROR, b"")])
+    wrong["omitted-field"] = p.key.id not in listed("four")
 
-    p = next(publishers)
-    p.add(b"a", ["five"], metadata=hx.HTTP + hx.varint(0x0930) + b"\0" if c else hx.varint(0x0920) + hx.varint(0x0930))
-    wrong["bare-protocols"] = listed(p, "five", "transport-filecoin-piece-http") != [p.key.id]
+    p = (server := next(servers)).chain
+    add(b"a", ["five"], metadata=HTTP + varint(0x0930) + b"\0" if c else varint(0x0920) + varint(0x0930))
+    wrong["bare-protocols"] = listed("five", "transport-filecoin-piece-http") != [p.key.id]
     shown = [name for name in wrong if wrong[name]]
     return bool(shown), "answers differ from the specification: " + ", ".join(shown) if shown else "all five answers are as specified"
 
 
-hx.main(scenario)
+main(scenario)

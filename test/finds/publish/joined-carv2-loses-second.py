@@ -5,20 +5,21 @@ Two CARv1 in one stream are refused. CONTROL=1 gives the two files with --car ea
 """
 
 import struct
-import hx
+from kit import *
 
 
 def car_v2(data):
-    payload = hx.car([hx.cid_bytes(data)], [(hx.cid_bytes(data), data)])
-    return b"\x0a" + hx.cbor({"version": 2}) + bytes(16) + struct.pack("<QQQ", 51, len(payload), 0) + payload
+    payload = car([link_to(data, RAW)], [(link_to(data, RAW), data)])
+    return b"\x0a" + cbor({"version": 2}) + bytes(16) + struct.pack("<QQQ", 51, len(payload), 0) + payload
 
 
-def scenario(w):
-    index, a, b = w.up(), car_v2(b"first"), car_v2(b"second")
-    cars = ["--car", w.write("a.car", a), "--car", w.write("b.car", b)] if hx.CONTROL else ["--car", w.write("both.car", a + b)]
-    r = index.publish("chain", "--context", "site", "--addr", hx.ADDR, *cars)
-    lost = index.absent([hx.cid("first"), hx.cid("second")])
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, a, b = start_index(w), car_v2(b"first"), car_v2(b"second")
+    cars = ["--car", w.write("a.car", a), "--car", w.write("b.car", b)] if CONTROL else ["--car", w.write("both.car", a + b)]
+    r = run_publish(index, "chain", "--context", "site", "--addr", ADDR, *cars, check=False)
+    lost = count_absent(index, [cid_of("first"), cid_of("second")])
     return r.returncode == 0 and lost > 0, "publish exits %d, and %d of 2 blocks are absent" % (r.returncode, lost)
 
 
-hx.main(scenario)
+main(scenario)

@@ -7,20 +7,21 @@ CONTROL=1 gives that entry the name "home".
 """
 
 import json
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for n, odd in enumerate(["/", "blog/hashtags", "docs/cid", "refs"]):
-        names = hx.cids("site%d" % n, 50)
-        manifest = w.write("manifest.json", json.dumps(dict(zip(["home" if hx.CONTROL else odd] + ["/page-%d.html" % i for i in range(49)], names)), indent=1))
-        index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, *names)
-        r = index.publish("chain", "--context", "site", "--replace", "--file", manifest)
-        lost = index.absent(names)
-        found = hx.run("find", "--index", index.index, "--json", "--file", manifest)
-        deny = index.admin("content", "deny", "--file", manifest)
-        served = sum(f.get("reason") != "denied" for f in index.find(names))
+        names = cids("site%d" % n, 50, "-")
+        manifest = w.write("manifest.json", json.dumps(dict(zip(["home" if CONTROL else odd] + ["/page-%d.html" % i for i in range(49)], names)), indent=1))
+        run_publish(index, "chain", "--context", "site", "--addr", ADDR, *names)
+        r = run_publish(index, "chain", "--context", "site", "--replace", "--file", manifest, check=False)
+        lost = count_absent(index, names)
+        found = w.run("find", "--index", ",".join(index.find_urls), "--json", "--file", manifest, check=False)
+        deny = index.admin("content", "deny", "--file", manifest, check=False)
+        served = sum(f.get("reason") != "denied" for f in answers(index, names))
         print(
             "%-14s publish exits %d, %d of 50 absent; find exits %d with %d lines; deny exits %d, %d not denied"
             % (odd, r.returncode, lost, found.returncode, len(found.stdout.splitlines()), deny.returncode, served)
@@ -30,4 +31,4 @@ def scenario(w):
     return bool(shown), "rows were dropped in silence beside the names " + " ".join(shown) if shown else "no row was dropped in silence"
 
 
-hx.main(scenario)
+main(scenario)

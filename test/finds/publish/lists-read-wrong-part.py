@@ -8,21 +8,22 @@ CONTROL=1 has no comma in the title, `cid` for `root`, and no brackets. An error
 """
 
 import os
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for case in os.environ.get("CASES", "title,piece,defanged").split(","):
-        a, b, c, d = content = hx.cids(case, 4)
-        index.must_publish("chain", "--context", case, "--addr", hx.ADDR, *content)
+        a, b, c, d = content = cids(case, 4, "-")
+        run_publish(index, "chain", "--context", case, "--addr", ADDR, *content)
         lines, meant = {
-            "title": (["Takedown CIDs for March" if hx.CONTROL else "Takedown CIDs, March", a + ", " + b, c + ", " + d], content),
-            "piece": (["cid,piece_cid" if hx.CONTROL else "root,piece_cid", a + "," + b, c + "," + d], [a, c]),
-            "defanged": (["https://%s.ipfs.dweb%slink/page.html" % (a, "." if hx.CONTROL else "[.]"), b], [b]),
+            "title": (["Takedown CIDs for March" if CONTROL else "Takedown CIDs, March", a + ", " + b, c + ", " + d], content),
+            "piece": (["cid,piece_cid" if CONTROL else "root,piece_cid", a + "," + b, c + "," + d], [a, c]),
+            "defanged": (["https://%s.ipfs.dweb%slink/page.html" % (a, "." if CONTROL else "[.]"), b], [b]),
         }[case]
-        r = index.admin("content", "deny", "--file", w.write(case, lines))
-        denied = [name for name, found in zip(content, index.find(content)) if found.get("reason") == "denied"]
+        r = index.admin("content", "deny", "--file", w.write(case, lines), check=False)
+        denied = [name for name, found in zip(content, answers(index, content)) if found.get("reason") == "denied"]
         left, hit = len(set(meant) - set(denied)), len(set(denied) - set(meant))
         print("%s: exit %d, %d left served, %d taken down by mistake\n%s" % (case, r.returncode, left, hit, (r.stdout + r.stderr)[:300]))
         if r.returncode == 0 and (left or hit):
@@ -30,4 +31,4 @@ def scenario(w):
     return bool(shown), "misread in silence: " + ", ".join(shown) if shown else "each list was read as meant, or refused"
 
 
-hx.main(scenario)
+main(scenario)

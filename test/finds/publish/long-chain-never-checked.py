@@ -12,7 +12,7 @@ import socket
 import subprocess
 import threading
 import time
-import hx
+from kit import *
 
 FULL, EARLIER = os.environ.get("FULL") == "1", os.environ.get("OLD_BIN_202B94C")
 
@@ -37,21 +37,24 @@ def far_away(port, target, delay):
     return "http://127.0.0.1:%d" % port
 
 
-def scenario(w):
-    index, delay, count = w.up(), [0], 4200 if FULL else 200
-    index.ingest = far_away(hx.PORT + 31, index.ingest, delay)
-    reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30)]
-    program = os.path.join(EARLIER, "hushdex") if EARLIER else hx.HUSHDEX
-    for i, content in enumerate(hx.cids("old", count), 1):
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, delay, count = start_index(w), [0], 4200 if FULL else 200
+    index.ingest_urls[0] = far_away(PORT + 31, index.ingest_urls[0], delay)
+    reach = ["--listen", "127.0.0.1:%d" % (PORT + 30)]
+    program = os.path.join(EARLIER, "hushdex") if EARLIER else HUSHDEX
+    for i, content in enumerate(cids("old", count, "-"), 1):
         wait = "60s" if i % 50 == 0 else "1ms"  # which is faster
-        r = subprocess.run([program, *index.publish_argv("chain", "--context", "site", "--addr", hx.ADDR, content, *reach, "--timeout", wait)], capture_output=True)
-    hx.need(r.returncode == 0, r.stderr)
+        r = subprocess.run(
+            [program, *publish_argv(index, "chain", "--context", "site", "--addr", ADDR, content, *reach, "--timeout", wait)], capture_output=True
+        )
+    require(r.returncode == 0, r.stderr)
 
-    delay[0], failed = 0 if hx.CONTROL else 0.15, []
-    runs = {"--replace": ["--context", "new", "--replace", hx.cid("new")]} if EARLIER else {}
+    delay[0], failed = 0 if CONTROL else 0.15, []
+    runs = {"--replace": ["--context", "new", "--replace", cid_of("new")]} if EARLIER else {}
     for name, args in {**runs, "a run without --context": [], "its rerun": []}.items():
         began = time.time()
-        r = hx.run(*index.publish_argv("chain", *args, *reach, *([] if FULL else ["--timeout", "20s"])), timeout=700)
+        r = w.run(*publish_argv(index, "chain", *args, *reach, *([] if FULL else ["--timeout", "20s"])), timeout=700, check=False)
         print("%s exits %d after %.0f s: %s" % (name, r.returncode, time.time() - began, r.stderr[-140:]))
         if r.returncode:
             failed.append(name)
@@ -60,4 +63,4 @@ def scenario(w):
     return bool(failed), "the index is healthy, and these failed: " + ", ".join(failed) if failed else "every run succeeded"
 
 
-hx.main(scenario)
+main(scenario)

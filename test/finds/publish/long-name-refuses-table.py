@@ -7,15 +7,15 @@ Cause: once the first row is aligned, splitAtSpaces (tools/hashlist/header.go) r
 CONTROL=1 has short names.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    rows = [("name", "cid"), ("index.html", cid("index")), ("login.html" if CONTROL else "account-verification.xhtml", cid("login"))]
-    with open(c.tmp + "/list", "w", encoding="utf-8") as f:
+    c = Cluster().up()
+    rows = [("name", "cid"), ("index.html", cid_of("index")), ("login.html" if CONTROL else "account-verification.xhtml", cid_of("login"))]
+    with open(c.root + "/list", "w", encoding="utf-8") as f:
         f.writelines("%-20s %s\n" % row for row in rows)
-    order = c.admin("content", "deny", "--file", c.tmp + "/list", check=False)
+    order = c.admin("content", "deny", "--file", c.root + "/list", check=False)
     return order.returncode != 0, "exit status %d: %s" % (order.returncode, order.stdout + order.stderr)
 
 

@@ -8,19 +8,19 @@ neither serve its head, nor save a change, nor start again. Its error says that 
 A refusal that changes nothing holds. Needs OLD_BIN_949F21B, with that release's source. CONTROL=1 runs the old command.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     os.environ["SRC"] = old = os.environ["OLD_BIN_949F21B"]
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("many", context="early", n=100)
     s.must("wait", ad=s.must("head"))
-    argv = ["publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--timeout", "15s", "--context", "by-hand", cid("by hand")]
+    argv = ["publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--timeout", "15s", "--context", "by-hand", cid_of("by hand")]
     run = subprocess.run([old + "/hushdex" if CONTROL else HUSHDEX, *argv], capture_output=True, text=True)
     say(run.stderr)
     code, text = s.call("add", context="later", n=5)

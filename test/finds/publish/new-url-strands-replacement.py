@@ -11,7 +11,7 @@ Cause: chain.owedTo (publisher/finish.go) leaves a replacement to any other URL 
 Nothing takes a URL off that list, and finishReplacements says nothing of what it leaves.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 MODE = os.environ.get("MODE", "worker")
@@ -19,19 +19,19 @@ MODE = os.environ.get("MODE", "worker")
 
 def test() -> tuple[bool, str]:
     os.environ["SHARE"] = "1"
-    c = Cluster()
-    first = c if MODE == "worker" else Cluster(port=PORT + 100)
-    working = c.info["ingest"][1]
-    s = Service(c.tmp, working if CONTROL else first.info["ingest"][0], PORT + 40)
+    c = Cluster().up()
+    first = c if MODE == "worker" else Cluster().up(port=PORT + 100)
+    working = c.ingest_urls[1]
+    s = Service(c.root, working if CONTROL else first.ingest_urls[0], PORT + 40)
     new = s.program
     if MODE == "upgrade":
-        os.mkdir(c.tmp + "/old")
+        os.mkdir(c.root + "/old")
         os.environ["SRC"] = os.environ["OLD_BIN_949F21B"]
-        s.program = Service(c.tmp + "/old", "", 0).program
+        s.program = Service(c.root + "/old", "", 0).program
     if MODE == "worker":
-        c.kill(c.named("ingest")[0])
+        c[c.named("ingest")[0]].kill()
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     added = s.must("add", context="site", n=5)
     if MODE != "worker":
         s.must("wait", ad=added)

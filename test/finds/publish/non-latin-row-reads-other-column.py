@@ -11,7 +11,7 @@ counts words, and trusts an even count.
 CONTROL=1 uses ASCII names, and quotes the comma.
 """
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "last")
 
@@ -22,9 +22,9 @@ def aligned(*rows: tuple[str, ...]) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    meant, roots = [cid("meant %d" % i) for i in range(2)], [cid("root %d" % i) for i in range(2)]
-    c.run("publish", "--ingest", c.info["ingest"][0], "--dir", c.tmp + "/chain", "--context", "site", "--addr", "/dns4/a.example/tcp/1", *meant, *roots)
+    c = Cluster().up()
+    meant, roots = [cid_of("meant %d" % i) for i in range(2)], [cid_of("root %d" % i) for i in range(2)]
+    c.run("publish", "--ingest", c.ingest_urls[0], "--dir", c.root + "/chain", "--context", "site", "--addr", "/dns4/a.example/tcp/1", *meant, *roots)
     page, login, author = ("Bob's page", "login", '"Smith, J"') if CONTROL else ("Bob\u2019s page", "\u0432\u0445\u043e\u0434", "Smith, J")
     text = {
         "last": aligned(("name", "site_root", "cid"), ("index.html", roots[0], meant[0]), (page, roots[1], "")),
@@ -32,11 +32,11 @@ def test() -> tuple[bool, str]:
         "csv": "name,site_root,cid,note\nindex.html,%s,%s,phishing\n%s,%s,%s\n" % (roots[0], meant[0], author, roots[1], meant[1]),
         "refused": aligned(("name", "cid", "note"), ("index.html", meant[0], "court order"), (login, meant[1], "court order")),
     }[MODE]
-    with open(c.tmp + "/list", "w", encoding="utf-8") as f:
+    with open(c.root + "/list", "w", encoding="utf-8") as f:
         f.write(text)
-    order = c.admin("content", "deny", "--file", c.tmp + "/list", check=False)
+    order = c.admin("content", "deny", "--file", c.root + "/list", check=False)
     say("\n" + text, order.stdout, order.stderr)
-    found = c.run("find", "--json", "--index", c.info["find"][0], *meant, *roots, check=False).stdout.splitlines()
+    found = c.run("find", "--json", "--index", c.find_urls[0], *meant, *roots, check=False).stdout.splitlines()
     denied = {line["cid"] for line in map(json.loads, found) if line.get("reason") == "denied"}
     wrong = len(denied & set(roots))
     seen = "exit status %d; taken down: %d in the column `cid`, and %d in `site_root`" % (order.returncode, len(denied) - wrong, wrong)

@@ -7,11 +7,11 @@ Promise (C1, P2, P7; `publish --help`): a context keeps its last protocol.
 Cause: the error of index.reading was dropped, and an empty reading counts as the only branch.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, down, countdown, reverted = Cluster(), False, 0, []
+    c, down, countdown, reverted = Cluster().up(), False, 0, []
 
     class Proxy(QuietHandler):
         def forward(self) -> None:
@@ -20,7 +20,7 @@ def test() -> tuple[bool, str]:
             if down or self.path.startswith("/sync/status/12D") and (countdown := countdown - 1) == 0:
                 self.reply(503)
                 return
-            worker = http.client.HTTPConnection(c.info["ingest"][0].removeprefix("http://"))
+            worker = http.client.HTTPConnection(c.ingest_urls[0].removeprefix("http://"))
             worker.request(self.command, self.path, body, dict(self.headers))
             r = worker.getresponse()
             self.reply(r.status, r.read(), {k: v for k, v in r.getheaders() if k.startswith("Hushdex")})
@@ -32,20 +32,20 @@ def test() -> tuple[bool, str]:
 
     QuietServer(PORT + 50, Proxy).start()
     for nth in range(1, 7):
-        folder = "%s/chain-%d" % (c.tmp, nth)
-        publish(folder, "--context", "site", "--addr", "/dns4/a.example/tcp/443/https", cid("%d/0" % nth))
+        folder = "%s/chain-%d" % (c.root, nth)
+        publish(folder, "--context", "site", "--addr", "/dns4/a.example/tcp/443/https", cid_of("%d/0" % nth))
         shutil.copytree(folder, folder + "-backup")
-        publish(folder, "--context", "site", "--protocol", "http", cid("%d/1" % nth))
+        publish(folder, "--context", "site", "--protocol", "http", cid_of("%d/1" % nth))
         shutil.rmtree(folder)
         os.rename(folder + "-backup", folder)
         down = True
-        change = ["--context", "site", cid("page")]
+        change = ["--context", "site", cid_of("page")]
         again = [] if "is saved" in publish(folder, *change, check=False).stderr else change
         down, countdown = False, 0 if CONTROL else nth
         code = publish(folder, *again, check=False).returncode
         countdown = 0
         publish(folder, *again)
-        if c.find(hashes(str(nth), 1))[0][0]["protocols"] != ["transport-ipfs-gateway-http"]:
+        if c.records(hashes(str(nth), 1))[0][0]["protocols"] != ["transport-ipfs-gateway-http"]:
             reverted.append("request %d (exit %d)" % (nth, code))
     return bool(reverted), "the site went back to Bitswap after a 503 to: %s" % (", ".join(reverted) or "none")
 

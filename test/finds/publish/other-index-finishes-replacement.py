@@ -8,23 +8,23 @@ Cause: Run now finishes the replacements of any process (publisher/finish.go), a
 CONTROL=1 stops the first index's service before the replacement.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
     os.environ["SHARE"] = "1"
-    a, b, kept = Cluster(), Cluster(port=PORT + 100), hashes("site", 5)
-    first, second = Service(a.tmp, a.info["ingest"][0], PORT + 40), Service(a.tmp, b.info["ingest"][0], PORT + 42)
+    a, b, kept = Cluster().up(), Cluster().up(port=PORT + 100), hashes("site", 5)
+    first, second = Service(a.root, a.ingest_urls[0], PORT + 40), Service(a.root, b.ingest_urls[0], PORT + 42)
     for s in (first, second):
         s.start()
-        a.commands.append(s)
+        a.children.append(s)
         s.must("wait", ad=s.must("add", context="site", n=5))
     b.admin("provider", "quota", second.id, "--hashes", "50")
     if CONTROL:
         first.kill()
     ad = second.must("replace", context="site", label="site", n=100)
-    b.wait(ad, "waiting")
+    b.await_state(ad, "waiting")
     b.admin("provider", "skip", second.id)
     until(lambda: b.found(kept, second.id) < 5, 20, 0.5)
     time.sleep(10)
@@ -32,7 +32,7 @@ def test() -> tuple[bool, str]:
     return got < 5, "the second index lists %d of the 5 hashes that are in both old and new; the first stage is %s; the chain: %s" % (
         got,
         b.state(ad),
-        b.get("/sync/status/" + second.id).get("Reason"),
+        b.worker_json("/sync/status/" + second.id).get("Reason"),
     )
 
 

@@ -9,22 +9,23 @@ CONTROL=1 gives the staging run another port. It takes a poll, so about a minute
 
 import base64
 import json
-import hx
+from kit import *
 
 
-def scenario(w):
-    real, staging, key = w.up("real"), w.up("staging", hx.PORT + 40), hx.Key()
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    real, staging, key = start_index(w, "real"), start_index(w, "staging", PORT + 40), Key()
     config = w.write("config", json.dumps({"Identity": {"PeerID": key.id, "PrivKey": base64.b64encode(key.private).decode()}}))
-    same = ["--key", config, "--listen", "127.0.0.1:%d" % (hx.PORT + 30)]
-    there = same if not hx.CONTROL else ["--key", config, "--listen", "127.0.0.1:%d" % (hx.PORT + 31)]
-    live, other, trial = hx.cids("x", 3)
-    real.must_publish("for-real", *same, "--context", "site", "--addr", "/dns4/real.example/tcp/4001", live)
-    real.must_publish("for-real", *same, "--context", "docs", other)
-    staging.must_publish("for-staging", *there, "--context", "site", "--replace", "--addr", "/dns4/staging.example/tcp/4001", trial)
-    w.start([hx.HUSHDEX, *staging.publish_argv("for-staging", *there, "--serve")])
-    hx.until(lambda: real.absent([live]), 80, 1)
-    leaked, lost, addrs = not real.absent([trial]), real.absent([live]) == 1, real.find([other])[0]["records"][0]["addrs"]
+    same = ["--key", config, "--listen", "127.0.0.1:%d" % (PORT + 30)]
+    there = same if not CONTROL else ["--key", config, "--listen", "127.0.0.1:%d" % (PORT + 31)]
+    live, other, trial = cids("x", 3, "-")
+    run_publish(real, "for-real", *same, "--context", "site", "--addr", "/dns4/real.example/tcp/4001", live)
+    run_publish(real, "for-real", *same, "--context", "docs", other)
+    run_publish(staging, "for-staging", *there, "--context", "site", "--replace", "--addr", "/dns4/staging.example/tcp/4001", trial)
+    w.background([HUSHDEX, *publish_argv(staging, "for-staging", *there, "--serve")])
+    until(lambda: count_absent(real, [live]), 80, 1)
+    leaked, lost, addrs = not count_absent(real, [trial]), count_absent(real, [live]) == 1, answers(real, [other])[0]["records"][0]["addrs"]
     return leaked or lost, "in the real index: staging content listed: %s; real content withdrawn: %s; address: %s" % (leaked, lost, addrs[0])
 
 
-hx.main(scenario)
+main(scenario)

@@ -9,36 +9,36 @@ Cause: chain.Address (publisher/recipient.go) takes an unlisted URL only if it h
 that the index gives with those in indexes.json (audience.includes), as owedTo and the server do.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def command(c: Cluster) -> tuple[bool, str]:
     def publish(worker: int, *args: str) -> subprocess.CompletedProcess:
-        where = ["--ingest", c.info["ingest"][worker], "--dir", c.tmp + "/chain", "--listen", "127.0.0.1:%d" % (PORT + 40)]
+        where = ["--ingest", c.ingest_urls[worker], "--dir", c.root + "/chain", "--listen", "127.0.0.1:%d" % (PORT + 40)]
         return c.run("publish", *where, "--timeout", "20s", *args, check=False)
 
-    need(lambda: publish(0, "--context", "site", "--addr", "/dns4/a.example/tcp/1", cid("site/0")).returncode == 0, 0, "the first run")
-    c.kill(c.named("ingest")[0])
+    wait("the first run", lambda: publish(0, "--context", "site", "--addr", "/dns4/a.example/tcp/1", cid_of("site/0")).returncode == 0, 0)
+    c[c.named("ingest")[0]].kill()
     publish(1 if CONTROL else 0, "--context", "site", "--remove")
     r = publish(1)
     return r.returncode != 0, "the run at the other worker exits with %d: %s" % (r.returncode, r.stderr[-400:])
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     if os.environ.get("MODE") == "command":
         return command(c)
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="site", n=5))
-    c.kill(c.named("ingest")[0])
+    c[c.named("ingest")[0]].kill()
     time.sleep(6)  # the other worker takes over
     if not CONTROL:
         s.must("remove", context="site")
     s.kill()
-    s.ingest = c.info["ingest"][1]
+    s.ingest = c.ingest_urls[1]
     s.start()
     began, (code, said) = time.time(), s.call("add", context="upload", n=1)
     until(lambda: s.call("add", context="upload", n=1)[0] == 200, 75, 1)

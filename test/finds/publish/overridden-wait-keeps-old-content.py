@@ -8,13 +8,13 @@ Cause: the third replacement removes the target on account of the first (drafts,
 waitForReplacement (publisher/wait.go) takes those for the second's own stages. The first's temporary context still holds the old content.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
-    c, old = Cluster(), hashes("first", 30)
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c, old = Cluster().up(), hashes("first", 30)
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     reachable = threading.Event()
 
     class Proxy(QuietHandler):
@@ -27,11 +27,11 @@ def test() -> tuple[bool, str]:
     os.environ["URL"] = "http://127.0.0.1:%d" % (PORT + 50)
     reachable.set()
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="site", n=5))
     c.admin("provider", "quota", s.id, "--hashes", "50")
-    c.wait(s.must("replace", context="site", label="first", n=30))
-    need(lambda: c.get("/sync/status/" + s.id).get("State") == "waiting", 20, "the second stage to wait")
+    c.await_state(s.must("replace", context="site", label="first", n=30))
+    wait("the second stage to wait", lambda: c.worker_json("/sync/status/" + s.id).get("State") == "waiting", 20, 0.05)
     reachable.clear()
     second = s.must("replace", context="site", label="second", n=5)
     if not CONTROL:

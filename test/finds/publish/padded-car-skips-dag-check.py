@@ -5,19 +5,20 @@ The file ends between two blocks, as after an export that met a missing block, a
 `publish --replace` exits 0 and withdraws the blocks that it lacks. CONTROL=1 leaves out the padding.
 """
 
-import hx
+from kit import *
 
 
-def scenario(w):
-    index = w.up()
-    leaves = [(hx.cid_bytes(b"leaf %d" % i), b"leaf %d" % i) for i in range(100)]
-    node = hx.cbor([hx.Cid(c) for c, _ in leaves])
-    root, names = hx.cid_bytes(node, 0x71), [hx.cid_text(c) for c, _ in leaves]
-    index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, "--car", w.write("whole.car", hx.car([root], [(root, node)] + leaves)))
-    cut = hx.car([root], [(root, node)] + leaves[:10])
-    r = index.publish("chain", "--context", "site", "--replace", "--car", w.write("cut.car", cut if hx.CONTROL else cut.ljust(8128, b"\0")))
-    lost = index.absent(names)
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index = start_index(w)
+    leaves = [(link_to(b"leaf %d" % i, RAW), b"leaf %d" % i) for i in range(100)]
+    node = cbor([Cid(c) for c, _ in leaves])
+    root, names = link_to(node, 0x71), [str(Cid(c)) for c, _ in leaves]
+    run_publish(index, "chain", "--context", "site", "--addr", ADDR, "--car", w.write("whole.car", car([root], [(root, node)] + leaves)))
+    cut = car([root], [(root, node)] + leaves[:10])
+    r = run_publish(index, "chain", "--context", "site", "--replace", "--car", w.write("cut.car", cut if CONTROL else cut.ljust(8128, b"\0")), check=False)
+    lost = count_absent(index, names)
     return lost > 0, "publish exits %d, and %d of 100 linked blocks are absent" % (r.returncode, lost)
 
 
-hx.main(scenario)
+main(scenario)

@@ -10,35 +10,36 @@ import json
 import shutil
 import subprocess
 import time
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, gateway, shown = w.up(), "127.0.0.1:%d" % (hx.PORT + 30), []
-    w.start([hx.HUSHDEX, "gateway", "--index", index.index, "--listen", gateway, "--records-mib", "16"])
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, gateway, shown = start_index(w), "127.0.0.1:%d" % (PORT + 30), []
+    w.background([HUSHDEX, "gateway", "--index", ",".join(index.find_urls), "--listen", gateway, "--records-mib", "16"])
 
     def over_http(c):
-        return len(json.loads(hx.http_call("http://%s/routing/v1/providers/%s?filter-protocols=transport-ipfs-gateway-http" % (gateway, c))[1])["Providers"])
+        return len(json.loads(http_call("http://%s/routing/v1/providers/%s?filter-protocols=transport-ipfs-gateway-http" % (gateway, c))[1])["Providers"])
 
     for case in ("restored", "overlap"):
-        first, later = hx.cids(case, 2)
-        index.must_publish(case, "--context", "site", "--addr", "/dns4/example.org/tcp/443/https", first)
+        first, later = cids(case, 2, "-")
+        run_publish(index, case, "--context", "site", "--addr", "/dns4/example.org/tcp/443/https", first)
         shutil.copytree(w.path(case), w.path(case + ".backup"))
         slow = None
-        if case == "overlap" and not hx.CONTROL:
-            slow = w.start([hx.HUSHDEX, *index.publish_argv(case, "--context", "site", "-")], stdin=subprocess.PIPE)
+        if case == "overlap" and not CONTROL:
+            slow = w.background([HUSHDEX, *publish_argv(index, case, "--context", "site", "-")], stdin=subprocess.PIPE)
             time.sleep(1)
-        index.must_publish(case, "--context", "site", "--protocol", "http", first)
-        hx.need(over_http(first) == 1, "--protocol http does not show")
+        run_publish(index, case, "--context", "site", "--protocol", "http", first)
+        require(over_http(first) == 1, "--protocol http does not show")
         if slow:
             slow.communicate(later.encode(), timeout=60)
-            hx.need(slow.returncode == 0, "the slow run failed")
+            require(slow.returncode == 0, "the slow run failed")
         else:
-            index.must_publish(case if hx.CONTROL else case + ".backup", "--context", "site", later)
-        print(case, index.find([first])[0]["records"][0]["protocols"], "providers for an HTTP reader:", over_http(first))
+            run_publish(index, case if CONTROL else case + ".backup", "--context", "site", later)
+        print(case, answers(index, [first])[0]["records"][0]["protocols"], "providers for an HTTP reader:", over_http(first))
         if not over_http(first):
             shown.append(case)
     return bool(shown), "the context went back to bitswap in: " + ", ".join(shown) if shown else "the context kept http"
 
 
-hx.main(scenario)
+main(scenario)

@@ -8,45 +8,45 @@ Promise (O14, B2, C1): after a reindex, answers are as before plus what came sin
 Cause: chain.Metadata and correctInherited take any head that the folder lacks for newer than its Settled mark. This one is older: the folder's branch replaced it.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    folder = c.tmp + "/chain"
-    argv = ["publish", "--ingest", c.info["ingest"][0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
+    c = Cluster().up()
+    folder = c.root + "/chain"
+    argv = ["publish", "--ingest", c.ingest_urls[0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
 
     def protocols() -> list[str]:
-        return [p for record in c.find(hashes("site", 1))[0] for p in record["protocols"]]
+        return [p for record in c.records(hashes("site", 1))[0] for p in record["protocols"]]
 
-    c.run(*argv, "--context", "site", "--addr", "/dns4/a.example/tcp/443/https", cid("site/0"))
+    c.run(*argv, "--context", "site", "--addr", "/dns4/a.example/tcp/443/https", cid_of("site/0"))
     shutil.copytree(folder, folder + "-copy")
     c.run(*argv, "--addr", "/dns4/b.example/tcp/443/https")
-    c.admin("catalog", "backup", c.tmp + "/backup")
+    c.admin("catalog", "backup", c.root + "/backup")
     if not CONTROL:
         shutil.rmtree(folder)
         os.rename(folder + "-copy", folder)
-    c.run(*argv, "--context", "site", cid("site/1"))
+    c.run(*argv, "--context", "site", cid_of("site/1"))
 
-    c.run(*argv, "--context", "site", "--protocol", "http", cid("site/2"))
+    c.run(*argv, "--context", "site", "--protocol", "http", cid_of("site/2"))
     before = protocols()
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex")
-    for name in c.procs:
-        c.start(name)
-    need(lambda: "site" in c.run(*argv[:5], "--list", check=False).stdout, 70, "the restored catalog")
-    c.commands.append(run := spawn([HUSHDEX, *argv, "--context", "site", cid("site/3")], c.tmp + "/run.log"))
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex")
+    for process in c.procs:
+        process.start()
+    wait("the restored catalog", lambda: "site" in c.run(*argv[:5], "--list", check=False).stdout, 70, 0.05)
+    c.children.append(run := spawn([HUSHDEX, *argv, "--context", "site", cid_of("site/3")], c.root + "/run.log"))
     until(lambda: run.poll() is not None, 15)
     if run.poll() == 2:  # It may refuse to guess. The chain must still be served.
-        c.commands.append(run := spawn([HUSHDEX, *argv], c.tmp + "/run.log"))
+        c.children.append(run := spawn([HUSHDEX, *argv], c.root + "/run.log"))
     refusal = c.admin("catalog", "open", check=False)
     say(refusal.stdout, refusal.stderr)
     if refusal.returncode:  # for the fork, which the operator accepts
         c.admin("provider", "accept-rollback", os.listdir(folder + "/v1")[0], "--wait", "5s", check=False)
-        need(lambda: c.admin("catalog", "open", "--force", check=False).returncode == 0, 60, "catalog open")
+        wait("catalog open", lambda: c.admin("catalog", "open", "--force", check=False).returncode == 0, 60, 0.05)
     code, after = run.wait(60), protocols()
     return after != before, "publish exits with %d; the context had %s, and now has %s" % (code, before, after)
 

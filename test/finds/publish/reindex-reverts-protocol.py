@@ -9,38 +9,38 @@ Cause: chain.Metadata (publisher/chain.go) takes an advertisement that is "unkno
 Forked never clears, so isOnlyBranch is false, and the index has the last word, although its head is an earlier advertisement of this very folder.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    folder = c.tmp + "/chain"
-    argv = ["publish", "--ingest", c.info["ingest"][0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
+    c = Cluster().up()
+    folder = c.root + "/chain"
+    argv = ["publish", "--ingest", c.ingest_urls[0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
 
     def protocols() -> list[str]:
-        return [p for record in c.find(hashes("site", 1))[0] for p in record["protocols"]]
+        return [p for record in c.records(hashes("site", 1))[0] for p in record["protocols"]]
 
-    c.run(*argv, "--context", "site", "--addr", "/dns4/a.example/tcp/443/https", cid("site/0"))
+    c.run(*argv, "--context", "site", "--addr", "/dns4/a.example/tcp/443/https", cid_of("site/0"))
     shutil.copytree(folder, folder + "-copy")
     c.run(*argv, "--addr", "/dns4/b.example/tcp/443/https")
     if not CONTROL:
         shutil.rmtree(folder)
         os.rename(folder + "-copy", folder)
-    c.run(*argv, "--context", "site", cid("site/1"))
+    c.run(*argv, "--context", "site", cid_of("site/1"))
 
-    c.admin("catalog", "backup", c.tmp + "/backup")
-    c.run(*argv, "--context", "site", "--protocol", "http", cid("site/2"))
+    c.admin("catalog", "backup", c.root + "/backup")
+    c.run(*argv, "--context", "site", "--protocol", "http", cid_of("site/2"))
     before = protocols()
-    for name, p in c.procs.items():
-        c.kill(name)
-        if p["role"] != "ingest":
-            shutil.rmtree(p["dir"])
-    c.run("catalog", "restore", c.tmp + "/backup", "--dir", c.procs["catalog-1"]["dir"], "--keep", c.dir + "/credentials/admin/orders", "--reindex")
-    for name in c.procs:
-        c.start(name)
-    need(lambda: "site" in c.run(*argv[:5], "--list", check=False).stdout, 70, "the restored catalog")
-    c.commands.append(run := spawn([HUSHDEX, *argv, "--context", "site", cid("site/3")], c.tmp + "/run.log"))
-    c.open(120)
+    for p in c.procs:
+        p.kill()
+        if p.role != "ingest":
+            shutil.rmtree(p.dir)
+    c.run("catalog", "restore", c.root + "/backup", "--dir", c["catalog-1"].dir, "--keep", c.dir + "/credentials/admin/orders", "--reindex")
+    for process in c.procs:
+        process.start()
+    wait("the restored catalog", lambda: "site" in c.run(*argv[:5], "--list", check=False).stdout, 70, 0.05)
+    c.children.append(run := spawn([HUSHDEX, *argv, "--context", "site", cid_of("site/3")], c.root + "/run.log"))
+    c.open(120, 0.05, check=True)
     code, after = run.wait(60), protocols()
     return after != before, "publish exits with %d; the context had %s, and now has %s" % (code, before, after)
 

@@ -8,25 +8,36 @@ CONTROL=1 leaves out the refused command.
 
 import os
 import shutil
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, site, refused = w.up(), hx.cids("site", 100), hx.cids("refused", 100)
-    reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30), "--timeout", "30s"]
-    provider = hx.provider_of(index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, *site, *reach))
-    if not hx.CONTROL:
-        r = index.publish("chain", "--context", "site", *(refused if os.environ.get("CONTENT") else ["--remove"]), "--addr", "/ip4/0.0.0.0/tcp/4001", *reach)
-        hx.need(r.returncode == 2 and index.absent(site) == 0, "the command was not refused")
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, site, refused = start_index(w), cids("site", 100, "-"), cids("refused", 100, "-")
+    reach = ["--listen", "127.0.0.1:%d" % (PORT + 30), "--timeout", "30s"]
+    provider = provider_of(run_publish(index, "chain", "--context", "site", "--addr", ADDR, *site, *reach))
+    if not CONTROL:
+        r = run_publish(
+            index,
+            "chain",
+            "--context",
+            "site",
+            *(refused if os.environ.get("CONTENT") else ["--remove"]),
+            "--addr",
+            "/ip4/0.0.0.0/tcp/4001",
+            *reach,
+            check=False,
+        )
+        require(r.returncode == 2 and count_absent(index, site) == 0, "the command was not refused")
         print(r.stderr)
     # As tar or rsync do: the names are listed before the run, and the head is read after it.
     shutil.copytree(w.path("chain"), w.path("copy"))
-    index.must_publish("chain", "--context", "docs", hx.cid("docs"), *reach)
+    run_publish(index, "chain", "--context", "docs", cid_of("docs"), *reach)
     shutil.copy(w.path("chain", "v1", provider, "head"), w.path("copy", "v1", provider, "head"))
-    r = index.publish("copy", *reach)
+    r = run_publish(index, "copy", *reach, check=False)
     print(r.stderr)
-    lost, leaked = index.absent(site), 100 - index.absent(refused)
+    lost, leaked = count_absent(index, site), 100 - count_absent(index, refused)
     return lost + leaked > 0, "the run exits %d; %d of 100 acknowledged hashes are absent, and %d refused ones show" % (r.returncode, lost, leaked)
 
 
-hx.main(scenario)
+main(scenario)

@@ -17,34 +17,37 @@ import time
 
 if os.path.isdir("/dev/shm"):
     tempfile.tempdir = "/dev/shm"  # thousands of synced runs
-import hx
+from kit import *
 
 RUNS = int(os.environ.get("RUNS", "7000"))
 
 
-def scenario(w):
-    index, site = w.up(), hx.cids("site", int(os.environ.get("SIZE", "500")))
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, site = start_index(w), cids("site", int(os.environ.get("SIZE", "500")), "-")
     update = ["--context", "site", "--replace", "--file", w.write("list", site)]
-    provider = hx.provider_of(index.must_publish("chain", "--addr", hx.ADDR, *update))
-    quota = "100000000" if hx.CONTROL else os.environ.get("CROWDING")
+    provider = provider_of(run_publish(index, "chain", "--addr", ADDR, *update))
+    quota = "100000000" if CONTROL else os.environ.get("CROWDING")
     if quota:
-        hx.need(index.admin("provider", "quota", provider, "--crowding", quota).returncode == 0, "no quota")
+        require(index.admin("provider", "quota", provider, "--crowding", quota, check=False).returncode == 0, "no quota")
     each, runs, began = os.environ.get("EACH") == "1", 1, time.time()
     while runs < RUNS:
         if not each:
             with concurrent.futures.ThreadPoolExecutor(4) as pool:
-                runs += sum("is saved" in r.stderr for r in pool.map(lambda _: index.publish("chain", *update, "--timeout", "1ns"), range(499)))
-        r = index.publish("chain", *update, "--timeout", "20s")
+                runs += sum(
+                    "is saved" in r.stderr for r in pool.map(lambda _: run_publish(index, "chain", *update, "--timeout", "1ns", check=False), range(499))
+                )
+        r = run_publish(index, "chain", *update, "--timeout", "20s", check=False)
         runs += 1
         if r.returncode and "quota" in r.stderr:
             break
-        hx.need(r.returncode == 0, r.stderr)
+        require(r.returncode == 0, r.stderr)
     print("%d runs in %.0f s. The last said:\n%s" % (runs, time.time() - began, r.stderr[-420:]))
     if r.returncode:
-        print("One more run exits", index.publish("chain", *update, "--timeout", "5s").returncode)
-    print(index.publish("chain", "--list").stdout)
-    lost = index.absent(site)
+        print("One more run exits", run_publish(index, "chain", *update, "--timeout", "5s", check=False).returncode)
+    print(run_publish(index, "chain", "--list", check=False).stdout)
+    lost = count_absent(index, site)
     return lost > 0, "after %d runs of --replace with one list, %d of its %d hashes are absent" % (runs, lost, len(site))
 
 
-hx.main(scenario)
+main(scenario)

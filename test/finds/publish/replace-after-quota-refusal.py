@@ -8,20 +8,20 @@ Promise P5: content in both old and new stays listed throughout, even if interru
 Cause: underWay.override (publisher/replace.go) keeps the newest temporary context that /contexts lists, and removes the older ones first.
 """
 
-from ipni import *
+from rig import *
 
 STUCK = os.environ.get("MODE") == "stuck"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     url = "http://127.0.0.1:%d" % (PORT + 40)
-    publish = ["publish", "--ingest", c.info["ingest"][0], "--dir", c.tmp + "/chain", "--url", url]
+    publish = ["publish", "--ingest", c.ingest_urls[0], "--dir", c.root + "/chain", "--url", url]
 
     def site(port: int, hs: list[bytes], *flags: str) -> subprocess.CompletedProcess[str]:
-        with open(c.tmp + "/list", "w") as f:
+        with open(c.root + "/list", "w") as f:
             f.write("\n".join(str(Cid(b"\x01\x55" + h)) for h in hs))
-        run = c.run(*publish, "--listen", "127.0.0.1:%d" % port, "--context", "site", "--file", c.tmp + "/list", *flags, check=False)
+        run = c.run(*publish, "--listen", "127.0.0.1:%d" % port, "--context", "site", "--file", c.root + "/list", *flags, check=False)
         say(len(hs), flags, "exit", run.returncode, run.stderr[-400:])
         return run
 
@@ -35,10 +35,10 @@ def test() -> tuple[bool, str]:
             c.admin("provider", "quota", provider, "--hashes", "150000")
         run = site(PORT + 40, first + third[:45000], "--replace", "--timeout", "30s")
         return run.returncode != 0, "with a quota of 150,000, replacing 5 hashes by 45,005 exits with %d: %s" % (run.returncode, run.stderr[-250:])
-    c.commands.append(spawn([HUSHDEX, *publish, "--listen", url[7:], "--serve"], c.tmp + "/serve.log"))
-    need(lambda: "Acknowledged" in open(c.tmp + "/serve.log").read(), 20, "--serve")
+    c.children.append(spawn([HUSHDEX, *publish, "--listen", url[7:], "--serve"], c.root + "/serve.log"))
+    wait("--serve", lambda: "Acknowledged" in open(c.root + "/serve.log").read(), 20, 0.05)
     site(PORT + 41, first + second, "--replace", "--timeout", "60ms")
-    need(lambda: c.found(second, provider) == 50, 90, "the first replacement's content")
+    wait("the first replacement's content", lambda: c.found(second, provider) == 50, 90, 0.05)
     site(PORT + 41, first + second[:25] + third + second[25:], "--replace", "--timeout", "10s")
     before = c.found(second, provider)
     site(PORT + 41, first + second[:25] + third[:250000] + second[25:], "--replace", "--timeout", "10s")

@@ -10,39 +10,40 @@ CONTROL=1 leaves out the quota and the loss. CASES picks some.
 
 import glob
 import os
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for case in os.environ.get("CASES", "quota,missing").split(","):
-        old, new, other = hx.cids(case + "old", 100), hx.cids(case + "new", 100), hx.cids(case + "other", 1)
-        reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30), "--timeout", "15s"]
-        provider = hx.provider_of(index.must_publish(case, "--context", "site", "--addr", hx.ADDR, *old, *reach))
+        old, new, other = cids(case + "old", 100, "-"), cids(case + "new", 100, "-"), cids(case + "other", 1, "-")
+        reach = ["--listen", "127.0.0.1:%d" % (PORT + 30), "--timeout", "15s"]
+        provider = provider_of(run_publish(index, case, "--context", "site", "--addr", ADDR, *old, *reach))
         if case == "quota":
-            if not hx.CONTROL:
-                hx.need(index.admin("provider", "quota", provider, "--hashes", "1000").returncode == 0, "no quota")
-            r = index.publish(case, "--context", "site", "--file", w.write("mistake", hx.cids("mistake", 5000)), *reach[:3], "4s")
-            hx.need(hx.CONTROL or r.returncode == 2, "the addition was not stopped")
+            if not CONTROL:
+                require(index.admin("provider", "quota", provider, "--hashes", "1000", check=False).returncode == 0, "no quota")
+            r = run_publish(index, case, "--context", "site", "--file", w.write("mistake", cids("mistake", 5000, "-")), *reach[:3], "4s", check=False)
+            require(CONTROL or r.returncode == 2, "the addition was not stopped")
         else:
-            if not hx.CONTROL:
+            if not CONTROL:
                 os.remove(*glob.glob(w.path(case, "v1", provider, "bafy*")))
-            serve = w.start([hx.HUSHDEX, *index.publish_argv(case, "--serve", *reach)], "serve.log")
-            hx.until(lambda: any(s in open(w.path("serve.log")).read() for s in ("lacks", "Acknowledged")), 20)
+            serve = w.background([HUSHDEX, *publish_argv(index, case, "--serve", *reach)], "serve.log")
+            until(lambda: any(s in open(w.path("serve.log")).read() for s in ("lacks", "Acknowledged")), 20)
             print(open(w.path("serve.log")).read())
-            index.admin("provider", "reset", provider)
+            index.admin("provider", "reset", provider, check=False)
             serve.terminate()
             serve.wait()
-        r = index.publish(case, "--context", "site", "--replace", *new, *reach)
-        later = index.publish(case, "--context", "other", *other, *reach)
-        print(case, r.stderr, index.get("/sync/status/" + provider))
+        r = run_publish(index, case, "--context", "site", "--replace", *new, *reach, check=False)
+        later = run_publish(index, case, "--context", "other", *other, *reach, check=False)
+        print(case, r.stderr, first_worker_json(index, "/sync/status/" + provider))
         print(
             "%s: --replace exits %d, and a later run %d; absent: %d of 100 new, %d of 100 old"
-            % (case, r.returncode, later.returncode, index.absent(new), index.absent(old))
+            % (case, r.returncode, later.returncode, count_absent(index, new), count_absent(index, old))
         )
         if r.returncode:
             shown.append(case)
     return bool(shown), "--replace is stuck behind the content that it replaces, in: " + ", ".join(shown) if shown else "--replace finished"
 
 
-hx.main(scenario)
+main(scenario)

@@ -10,30 +10,34 @@ CONTROL=1 deletes the block instead. CASES picks some.
 
 import glob
 import os
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for case in os.environ.get("CASES", "unread,reset").split(","):
-        new, other = hx.cids(case + "new", 100), hx.cids(case + "other", 1)
-        reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30), "--timeout", "20s"]
-        provider = hx.provider_of(index.must_publish(case, "--context", "first", "--addr", hx.ADDR, hx.cid(case), *reach))
+        new, other = cids(case + "new", 100, "-"), cids(case + "other", 1, "-")
+        reach = ["--listen", "127.0.0.1:%d" % (PORT + 30), "--timeout", "20s"]
+        provider = provider_of(run_publish(index, case, "--context", "first", "--addr", ADDR, cid_of(case), *reach))
         before = set(glob.glob(w.path(case, "v1", provider, "bafy*")))
         if case == "unread":
-            index.publish(case, "--context", "site", *hx.cids(case, 100), "--url", "http://127.0.0.1:%d" % (hx.PORT + 31), "--timeout", "1s")
+            run_publish(index, case, "--context", "site", *cids(case, 100, "-"), "--url", "http://127.0.0.1:%d" % (PORT + 31), "--timeout", "1s", check=False)
         else:
-            index.must_publish(case, "--context", "site", *hx.cids(case, 100), *reach)
+            run_publish(index, case, "--context", "site", *cids(case, 100, "-"), *reach)
         (block,) = set(glob.glob(w.path(case, "v1", provider, "bafy*"))) - before
-        os.remove(block) if hx.CONTROL else os.truncate(block, 0)
+        os.remove(block) if CONTROL else os.truncate(block, 0)
         if case == "reset":
-            index.admin("provider", "reset", provider)
-        r = index.publish(case, "--context", "site", "--replace", *new, *reach)
-        later = index.publish(case, "--context", "other", *other, *reach)
-        print(r.stderr[-700:], "%s: --replace exits %d, and a later run %d; absent: %d of 100 new" % (case, r.returncode, later.returncode, index.absent(new)))
+            index.admin("provider", "reset", provider, check=False)
+        r = run_publish(index, case, "--context", "site", "--replace", *new, *reach, check=False)
+        later = run_publish(index, case, "--context", "other", *other, *reach, check=False)
+        print(
+            r.stderr[-700:],
+            "%s: --replace exits %d, and a later run %d; absent: %d of 100 new" % (case, r.returncode, later.returncode, count_absent(index, new)),
+        )
         if r.returncode:
             shown.append(case)
     return bool(shown), "--replace is stuck behind the content that it replaces, in: " + ", ".join(shown) if shown else "--replace finished"
 
 
-hx.main(scenario)
+main(scenario)

@@ -14,7 +14,7 @@ import os
 import socket
 import threading
 import time
-import hx
+from kit import *
 
 
 class Watch:
@@ -27,7 +27,7 @@ class Watch:
 
     def watch(self, index, names):
         while self.on:
-            n = index.absent(names)
+            n = count_absent(index, names)
             self.rounds += 1
             if n:
                 self.bad, self.worst, self.first, self.last = self.bad + 1, max(self.worst, n), self.first or time.time(), time.time()
@@ -68,39 +68,40 @@ def slow_link(outer, inner, slow, stopped):
 
 
 def cut_twice(w, index):
-    inner, outer, slow, old = hx.PORT + 32, hx.PORT + 33, threading.Event(), hx.cids("twice", 1000)
+    inner, outer, slow, old = PORT + 32, PORT + 33, threading.Event(), cids("twice", 1000, "-")
     stopped = threading.Event()
     slow_link(outer, inner, slow, stopped)
     reach = ["--listen", "127.0.0.1:%d" % inner, "--url", "http://127.0.0.1:%d" % outer]
-    index.must_publish("twice", "--context", "site", "--addr", hx.ADDR, *old, *reach)
-    if not hx.CONTROL:
+    run_publish(index, "twice", "--context", "site", "--addr", ADDR, *old, *reach)
+    if not CONTROL:
         slow.set()
-    for args in (["--context", "site", "--replace", "--file", w.write("new", old + hx.cids("more", 16384 * 3 - 1000))], []):
-        r = index.publish("twice", *args, *reach, "--timeout", "3s")
+    for args in (["--context", "site", "--replace", "--file", w.write("new", old + cids("more", 16384 * 3 - 1000, "-"))], []):
+        r = run_publish(index, "twice", *args, *reach, "--timeout", "3s", check=False)
         stopped.set()
         time.sleep(8)
         stopped.clear()
-        lost = index.absent(old)
+        lost = count_absent(index, old)
         print("twice: publish exits %d; afterwards %d of 1000 are absent" % (r.returncode, lost))
     return lost > 0
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for case in os.environ.get("CASES", "fits,too-big,proxy,twice").split(","):
         if case == "twice":
             shown += [case] * cut_twice(w, index)
             continue
-        old = hx.cids(case, 400000 if case == "fits" else 5000)
-        new = old + hx.cids(case + "-new", 4000 if case == "too-big" else 10)
+        old = cids(case, 400000 if case == "fits" else 5000, "-")
+        new = old + cids(case + "-new", 4000 if case == "too-big" else 10, "-")
         stays, reach, cutting = old[:: len(old) // 100], [], threading.Event()
         if case == "proxy":
-            inner, outer = hx.PORT + 30, hx.PORT + 31
+            inner, outer = PORT + 30, PORT + 31
             reach = ["--listen", "127.0.0.1:%d" % inner, "--url", "http://127.0.0.1:%d" % outer]
 
             def forward(request):
                 try:
-                    status, body = hx.http_call("http://127.0.0.1:%d%s" % (inner, request.path))
+                    status, body = http_call("http://127.0.0.1:%d%s" % (inner, request.path))
                 except OSError:
                     status, body = 502, b""
                 if cutting.is_set() and len(body) > 65536:
@@ -109,22 +110,34 @@ def scenario(w):
                 else:
                     request.reply(status, body)
 
-            w.serve(outer, forward)
-        first = index.must_publish(case, "--context", "site", "--addr", hx.ADDR, "--file", w.write("old", old), *reach)
-        hx.need(index.absent(stays) == 0, "the first run does not show")
-        if not hx.CONTROL and case == "proxy":
+            serve_gets(outer, forward)
+        first = run_publish(index, case, "--context", "site", "--addr", ADDR, "--file", w.write("old", old), *reach)
+        require(count_absent(index, stays) == 0, "the first run does not show")
+        if not CONTROL and case == "proxy":
             cutting.set()
             threading.Timer(20, cutting.clear).start()
-        elif not hx.CONTROL:
-            r = index.admin("provider", "quota", hx.provider_of(first), "--hashes", str(len(old) * 3 // 2))
-            hx.need(r.returncode == 0, r.stderr)
+        elif not CONTROL:
+            r = index.admin("provider", "quota", provider_of(first), "--hashes", str(len(old) * 3 // 2), check=False)
+            require(r.returncode == 0, r.stderr)
         watch = Watch(index, stays)
-        r = index.publish(case, "--context", "site", "--replace", "--file", w.write("new", new), "--timeout", "60s" if case != "too-big" else "15s", *reach)
+        r = run_publish(
+            index,
+            case,
+            "--context",
+            "site",
+            "--replace",
+            "--file",
+            w.write("new", new),
+            "--timeout",
+            "60s" if case != "too-big" else "15s",
+            *reach,
+            check=False,
+        )
         seen = watch.end()
-        print("%s: publish exits %d; %s; afterwards %d of 100 are absent" % (case, r.returncode, seen, index.absent(stays)))
+        print("%s: publish exits %d; %s; afterwards %d of 100 are absent" % (case, r.returncode, seen, count_absent(index, stays)))
         if watch.bad:
             shown.append(case)
     return bool(shown), "--replace withdrew content that stays, in: " + ", ".join(shown) if shown else "content that stays was found throughout"
 
 
-hx.main(scenario)
+main(scenario)

@@ -12,42 +12,43 @@ CONTROL=1 keeps the folder as the crash left it.
 import os
 import shutil
 import time
-import hx
+from kit import *
 
 
-def scenario(w):
-    index = w.up()
-    old = hx.cids("site", 2000)
-    new = old + hx.cids("more", 600000)
-    reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30)]
-    provider = hx.provider_of(index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, "--file", w.write("old", old), *reach))
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index = start_index(w)
+    old = cids("site", 2000, "-")
+    new = old + cids("more", 600000, "-")
+    reach = ["--listen", "127.0.0.1:%d" % (PORT + 30)]
+    provider = provider_of(run_publish(index, "chain", "--context", "site", "--addr", ADDR, "--file", w.write("old", old), *reach))
     shutil.copytree(w.path("chain"), w.path("backup"))
 
-    run = w.start([hx.HUSHDEX, *index.publish_argv("chain", "--context", "site", "--replace", "--file", w.write("new", new), *reach)])
+    run = w.background([HUSHDEX, *publish_argv(index, "chain", "--context", "site", "--replace", "--file", w.write("new", new), *reach)])
 
     def contexts():
-        return index.get("/providers/%s/contexts" % provider).get("Contexts") or []
+        return first_worker_json(index, "/providers/%s/contexts" % provider).get("Contexts") or []
 
-    hx.need(hx.until(lambda: len(contexts()) == 2, 60, 0.005), "the temporary context never showed")
+    require(until(lambda: len(contexts()) == 2, 60, 0.005), "the temporary context never showed")
     run.kill()
     run.wait()
     time.sleep(float(os.environ.get("DOWN", "10")))
-    hx.need(max(c["Hashes"] for c in contexts()) < len(new), "the kill came too late")
-    hx.need(index.absent(old) == 0, "content was missing before the restore")
+    require(max(c["Hashes"] for c in contexts()) < len(new), "the kill came too late")
+    require(count_absent(index, old) == 0, "content was missing before the restore")
 
-    if not hx.CONTROL:
+    if not CONTROL:
         shutil.rmtree(w.path("chain"))
         shutil.copytree(w.path("backup"), w.path("chain"))
-    w.start([hx.HUSHDEX, *index.publish_argv("chain", "--serve", *reach)], "serve.log")
-    hx.need(hx.until(lambda: "Acknowledged" in open(w.path("serve.log")).read(), 60), "--serve was not acknowledged")
+    w.background([HUSHDEX, *publish_argv(index, "chain", "--serve", *reach)], "serve.log")
+    require(until(lambda: "Acknowledged" in open(w.path("serve.log")).read(), 60), "--serve was not acknowledged")
     began = time.time()
-    if hx.until(lambda: index.absent(old), 25, 0.5):
+    if until(lambda: count_absent(index, old), 25, 0.5):
         print("content is gone %.1f s after --serve printed Acknowledged" % (time.time() - began))
         time.sleep(float(os.environ.get("WATCH", "20")))
-    print(open(w.path("serve.log")).read() + index.publish("chain", "--list").stdout)
-    print("chain:", {k: v for k, v in index.get("/sync/status/" + provider).items() if k in ("State", "Reason", "Lag")})
-    lost = index.absent(old)
+    print(open(w.path("serve.log")).read() + run_publish(index, "chain", "--list", check=False).stdout)
+    print("chain:", {k: v for k, v in first_worker_json(index, "/sync/status/" + provider).items() if k in ("State", "Reason", "Lag")})
+    lost = count_absent(index, old)
     return lost > 0, "%d of %d acknowledged hashes, which no run withdrew, are absent" % (lost, len(old))
 
 
-hx.main(scenario)
+main(scenario)

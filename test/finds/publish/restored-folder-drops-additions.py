@@ -9,18 +9,18 @@ Cause: the second stage removes the context, and adds again only what the folder
 MODE=fork also publishes another context in that run. CONTROL=1 takes the backup after the addition, and the replacement must then end.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c, refusing = Cluster(), threading.Event()
+    c, refusing = Cluster().up(), threading.Event()
 
     class Proxy(QuietHandler):
         def forward(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length") or 0))
             if refusing.is_set() and self.path.endswith("from=" + b"replacing-".hex()):
                 return self.reply(503, b"", {})
-            worker = http.client.HTTPConnection(c.info["ingest"][0].removeprefix("http://"))
+            worker = http.client.HTTPConnection(c.ingest_urls[0].removeprefix("http://"))
             worker.request(self.command, self.path, body, dict(self.headers))
             r = worker.getresponse()
             self.reply(r.status, r.read(), {k: v for k, v in r.getheaders() if k.startswith("Hushdex")})
@@ -28,7 +28,7 @@ def test() -> tuple[bool, str]:
         do_GET = do_PUT = do_POST = forward
 
     QuietServer(PORT + 50, Proxy).start()
-    folder, backup = c.tmp + "/chain", c.tmp + "/backup"
+    folder, backup = c.root + "/chain", c.root + "/backup"
 
     def publish(timeout: str, *args: str) -> subprocess.CompletedProcess[str]:
         return c.run("publish", "--ingest", "http://127.0.0.1:%d" % (PORT + 50), "--dir", folder, "--timeout", timeout, *args, check=False)
@@ -40,17 +40,17 @@ def test() -> tuple[bool, str]:
     publish("5s", "--context", "site", "--replace", new)
     shutil.copytree(folder, backup)
     publish("5s", "--context", "site", added)
-    need(lambda: all(c.find(site)), 10, "all three CIDs")
+    wait("all three CIDs", lambda: all(c.records(site)), 10, 0.05)
     if CONTROL:
         shutil.copytree(folder, backup, dirs_exist_ok=True)
-    publish("3s", "--context", "lost", cid("lost"))
+    publish("3s", "--context", "lost", cid_of("lost"))
     refusing.clear()
 
     shutil.rmtree(folder)
     shutil.copytree(backup, folder)
-    last = publish("30s", *(["--context", "docs", cid("doc")] if os.environ.get("MODE") == "fork" else []))
+    last = publish("30s", *(["--context", "docs", cid_of("doc")] if os.environ.get("MODE") == "fork" else []))
     say(last.stderr)
-    found = [bool(records) for records in c.find(site)]
+    found = [bool(records) for records in c.records(site)]
     wrong = not all(found[1:]) or last.returncode == 0 and found[0] or CONTROL and last.returncode != 0
     return wrong, "the run exited with %d; the old, new and added CIDs are found: %s" % (last.returncode, found)
 

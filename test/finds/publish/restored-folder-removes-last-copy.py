@@ -14,47 +14,48 @@ import json
 import os
 import shutil
 import subprocess
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for case in os.environ.get("CASES", "url,notes").split(","):
-        old, later = hx.cids(case, 100), hx.cids(case + "later", 100)
-        reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30), "--timeout", "60s"]
-        earlier = case == "notes" and not hx.CONTROL and os.environ.get("OLD_BIN_202B94C")
-        program = os.path.join(earlier, "hushdex") if earlier else hx.HUSHDEX
-        for args in (["site", "--addr", hx.ADDR, *old], ["site", "--replace", *old], ["other", hx.cid("other")]):
-            r = subprocess.run([program, *index.publish_argv(case, "--context", *args, *reach)], capture_output=True, text=True)
-            hx.need(r.returncode == 0, r.stderr)
-        provider = hx.provider_of(r)
+        old, later = cids(case, 100, "-"), cids(case + "later", 100, "-")
+        reach = ["--listen", "127.0.0.1:%d" % (PORT + 30), "--timeout", "60s"]
+        earlier = case == "notes" and not CONTROL and os.environ.get("OLD_BIN_202B94C")
+        program = os.path.join(earlier, "hushdex") if earlier else HUSHDEX
+        for args in (["site", "--addr", ADDR, *old], ["site", "--replace", *old], ["other", cid_of("other")]):
+            r = subprocess.run([program, *publish_argv(index, case, "--context", *args, *reach)], capture_output=True, text=True)
+            require(r.returncode == 0, r.stderr)
+        provider = provider_of(r)
         shutil.copytree(w.path(case), w.path("backup-" + case))
-        if case == "notes" and not hx.CONTROL and not earlier:
+        if case == "notes" and not CONTROL and not earlier:
             notes = os.path.join("backup-" + case, "v1", provider, "indexes.json")
             w.write(notes, json.dumps({url: {"confirmed": True} for url in json.load(open(w.path(notes)))}))
-        index.must_publish(case, "--context", "site", *later, *reach)
+        run_publish(index, case, "--context", "site", *later, *reach)
 
         def site():
-            return sum(c["Hashes"] for c in index.get("/providers/%s/contexts" % provider)["Contexts"] if c["ContextID"] == "c2l0ZQ==")
+            return sum(c["Hashes"] for c in first_worker_json(index, "/providers/%s/contexts" % provider)["Contexts"] if c["ContextID"] == "c2l0ZQ==")
 
-        before, new = site(), w.write("new", old + later + hx.cids(case + "more", 400000))
-        run = w.start([hx.HUSHDEX, *index.publish_argv(case, "--context", "site", "--replace", "--file", new, *reach)])
-        hx.need(hx.until(lambda: site() != before, 90, 0.005), "no second stage")
+        before, new = site(), w.write("new", old + later + cids(case + "more", 400000, "-"))
+        run = w.background([HUSHDEX, *publish_argv(index, case, "--context", "site", "--replace", "--file", new, *reach)])
+        require(until(lambda: site() != before, 90, 0.005), "no second stage")
         run.kill()
         run.wait()
-        hx.need(not hx.until(lambda: site() >= 400200, 3), "the kill came too late")
-        hx.need(index.absent(old + later) == 0, "content was missing before the restore")
+        require(not until(lambda: site() >= 400200, 3), "the kill came too late")
+        require(count_absent(index, old + later) == 0, "content was missing before the restore")
 
-        argv = index.publish_argv("backup-" + case, *reach)
-        if case == "url" and not hx.CONTROL:
-            argv[2] = index.info["ingest"][1]
-        r = hx.run(*argv)
-        lost = index.absent(old + later)
-        print("\n".join(line[:200] for line in r.stderr.splitlines()) + "\n" + index.publish(case, "--list").stdout)
+        argv = publish_argv(index, "backup-" + case, *reach)
+        if case == "url" and not CONTROL:
+            argv[2] = index.ingest_urls[1]
+        r = w.run(*argv, check=False)
+        lost = count_absent(index, old + later)
+        print("\n".join(line[:200] for line in r.stderr.splitlines()) + "\n" + run_publish(index, case, "--list", check=False).stdout)
         print("%s: the run exits %d, and %d of 200 acknowledged hashes are absent" % (case, r.returncode, lost))
         if lost:
             shown.append(case)
     return bool(shown), "content that no run withdrew is gone, in: " + ", ".join(shown) if shown else "nothing is absent"
 
 
-hx.main(scenario)
+main(scenario)

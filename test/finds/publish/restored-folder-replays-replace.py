@@ -11,36 +11,37 @@ MODE=more: the run adds to the context. CONTROL=1 makes the backup just after th
 import os
 import shutil
 import signal
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, shown = w.up(), []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, shown = start_index(w), []
     for case in os.environ.get("CASES", "add,remove").split(","):
-        old, new, later = hx.cids(case + "old", 100), hx.cids(case + "new", 200000), hx.cids(case + "later", 100)
-        reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30), "--timeout", "60s"]
-        provider = hx.provider_of(index.must_publish(case, "--context", "site", "--addr", hx.ADDR, *old, *reach))
+        old, new, later = cids(case + "old", 100, "-"), cids(case + "new", 200000, "-"), cids(case + "later", 100, "-")
+        reach = ["--listen", "127.0.0.1:%d" % (PORT + 30), "--timeout", "60s"]
+        provider = provider_of(run_publish(index, case, "--context", "site", "--addr", ADDR, *old, *reach))
 
         def head():
             return open(w.path(case, "v1", provider, "head")).read()
 
         before = head()
-        run = w.start([hx.HUSHDEX, *index.publish_argv(case, "--context", "site", "--replace", "--file", w.write("new", new), *reach)])
-        hx.need(hx.until(lambda: head() != before, 60, 0.002), "no first stage")
-        if not hx.CONTROL:
+        run = w.background([HUSHDEX, *publish_argv(index, case, "--context", "site", "--replace", "--file", w.write("new", new), *reach)])
+        require(until(lambda: head() != before, 60, 0.002), "no first stage")
+        if not CONTROL:
             run.send_signal(signal.SIGSTOP)  # the copy is then a snapshot
             shutil.copytree(w.path(case), w.path("backup-" + case))
             run.send_signal(signal.SIGCONT)
-        hx.need(run.wait() == 0, "the replacement failed")
-        if hx.CONTROL:
+        require(run.wait() == 0, "the replacement failed")
+        if CONTROL:
             shutil.copytree(w.path(case), w.path("backup-" + case))
-        index.must_publish(case, "--context", "site", *(later if case == "add" else ["--remove"]), *reach)
+        run_publish(index, case, "--context", "site", *(later if case == "add" else ["--remove"]), *reach)
 
         def wrong():
-            return index.absent(later) if case == "add" else 100 - index.absent(new[:100])
+            return count_absent(index, later) if case == "add" else 100 - count_absent(index, new[:100])
 
-        hx.need(wrong() == 0, "wrong before the restore")
-        r = index.publish("backup-" + case, *reach, *(["--context", "site", hx.cid("more")] if os.environ.get("MODE") == "more" else []))
+        require(wrong() == 0, "wrong before the restore")
+        r = run_publish(index, "backup-" + case, *reach, *(["--context", "site", cid_of("more")] if os.environ.get("MODE") == "more" else []), check=False)
         print("\n".join(line[:200] for line in r.stderr.splitlines()))
         print("%s: the run exits %d, and %d of 100 hashes are %s" % (case, r.returncode, wrong(), "gone" if case == "add" else "back"))
         if wrong():
@@ -48,4 +49,4 @@ def scenario(w):
     return bool(shown), "a run that asked for no change undid acknowledged ones, in: " + ", ".join(shown) if shown else "nothing was undone"
 
 
-hx.main(scenario)
+main(scenario)

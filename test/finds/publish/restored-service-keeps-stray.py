@@ -8,34 +8,40 @@ Cause: only Settle clears the temporary contexts of a lost branch. settling.run 
 although Append has noted them as obsolete. For a plain Remove, Append does not ask at all, and sweep looks only for those that the folder has.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 REPLACE = os.environ.get("MODE") == "replace"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c = Cluster().up()
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="other", n=1))
     s.must("wait", ad=s.must("add", context="site", n=5))
     shutil.copytree(s.dir, s.dir + ".backup")
     first = s.must("replace", context="site", label="site", n=6)  # the same five files, and a new one
-    need(lambda: len(c.get("/providers/%s/contexts" % s.id)["Contexts"]) == 3, 20, "the first stage")
+    wait("the first stage", lambda: len(c.worker_json("/providers/%s/contexts" % s.id)["Contexts"]) == 3, 20, 0.05)
     s.kill()
-    c.wait(first)
+    c.await_state(first)
     shutil.rmtree(s.dir)
     os.rename(s.dir + ".backup", s.dir)
     s.start()
     if CONTROL:
-        c.run("publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--context", "site", *(["--replace", cid("new/0")] if REPLACE else ["--remove"]))
+        c.run(
+            "publish", "--ingest", s.ingest, "--dir", s.dir, "--url", s.url, "--context", "site", *(["--replace", cid_of("new/0")] if REPLACE else ["--remove"])
+        )
     else:
         s.must("wait", ad=s.must("replace", context="site", label="new", n=1) if REPLACE else s.must("remove", context="site"))
     until(lambda: not c.found(hashes("site", 5), s.id), 65, 2)
-    listed, contexts = c.found(hashes("site", 5), s.id), [base64.b64decode(x["ContextID"]) for x in c.get("/providers/%s/contexts" % s.id)["Contexts"]]
-    return listed > 0, "%d of the site's first 5 hashes are listed after the change was confirmed; contexts: %s; the service's log: %r" % (listed, contexts, s.log())
+    listed, contexts = c.found(hashes("site", 5), s.id), [base64.b64decode(x["ContextID"]) for x in c.worker_json("/providers/%s/contexts" % s.id)["Contexts"]]
+    return listed > 0, "%d of the site's first 5 hashes are listed after the change was confirmed; contexts: %s; the service's log: %r" % (
+        listed,
+        contexts,
+        s.log(),
+    )
 
 
 main(test)

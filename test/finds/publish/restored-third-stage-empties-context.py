@@ -13,34 +13,34 @@ MODE=repeat: the backup is from a first stage whose content was advertised twice
 those entries twice, and the index once, so the upload goes unnoticed. Here CONTROL=1 restores the folder too, and leaves out the repeat.
 """
 
-from ipni import *
+from rig import *
 
 REPEAT, REPLACE = (os.environ.get("MODE") == mode for mode in ("repeat", "replace"))
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    folder, address = c.tmp + "/chain", "127.0.0.1:%d" % (PORT + 40)
-    argv = ["publish", "--ingest", c.info["ingest"][0], "--dir", folder, "--url", "http://" + address]
+    c = Cluster().up()
+    folder, address = c.root + "/chain", "127.0.0.1:%d" % (PORT + 40)
+    argv = ["publish", "--ingest", c.ingest_urls[0], "--dir", folder, "--url", "http://" + address]
 
     def serve() -> subprocess.Popen:
-        c.commands.append(subprocess.Popen([HUSHDEX, *argv, "--listen", address, "--serve"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
-        c.commands[-1].stdout.readline()
-        return c.commands[-1]
+        c.children.append(subprocess.Popen([HUSHDEX, *argv, "--listen", address, "--serve"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+        c.children[-1].stdout.readline()
+        return c.children[-1]
 
     def site(n: int) -> list[str]:
-        return ["--context", "site", *[cid("site/%d" % i) for i in range(n)]]
+        return ["--context", "site", *[cid_of("site/%d" % i) for i in range(n)]]
 
     def times_out(timeout: str, *args: str) -> None:
-        need(lambda: "The advertisement is saved" in c.run(*argv, "--timeout", timeout, *args, check=False).stderr, 0, "the run to time out")
+        wait("the run to time out", lambda: "The advertisement is saved" in c.run(*argv, "--timeout", timeout, *args, check=False).stderr, 0)
 
     def head() -> str:
         return open("%s/v1/%s/head" % (folder, provider)).read().strip()
 
-    for name in c.named("ingest"):
-        c.kill(name)
-        c.start(name, "--poll", "2s")
-    need(lambda: request(c.info["ingest"][0] + "/ready")[0] == 200, 30, "the worker")
+    for worker in c.workers:
+        worker.kill()
+        worker.start("--poll", "2s")
+    wait("the worker", lambda: request(c.ingest_urls[0] + "/ready")[0] == 200, 30, 0.05)
     c.admin("provider", "quota", "--hashes", "80")
     c.run(*argv, "--listen", address, "--addr", "/dns4/a.example/tcp/1", *site(5))
     provider, server = os.listdir(folder + "/v1")[0], serve()
@@ -49,8 +49,8 @@ def test() -> tuple[bool, str]:
         if not CONTROL:
             times_out("1ms", *site(10))
         shutil.copytree(folder, folder + ".backup")
-        times_out("1ms", "--context", "site", cid("upload/0"))
-        c.wait(head())
+        times_out("1ms", "--context", "site", cid_of("upload/0"))
+        c.await_state(head())
     elif REPLACE:
         times_out("1ms", "--replace", *site(50))
         shutil.copytree(folder, folder + ".backup")
@@ -58,11 +58,11 @@ def test() -> tuple[bool, str]:
     else:
         times_out("4s", "--replace", *site(50))
         c.admin("provider", "quota", "--hashes", "120")
-        c.wait(head())
+        c.await_state(head())
         shutil.copytree(folder, folder + ".backup")
         times_out("4s", "--replace", *site(100))
     kept = hashes("upload", 1) if REPEAT else hashes("site", 5)
-    need(lambda: c.found(kept, provider) == len(kept), 0, "the content to be listed")
+    wait("the content to be listed", lambda: c.found(kept, provider) == len(kept), 0)
     server.kill()
     server.wait()
     if REPEAT or not CONTROL:

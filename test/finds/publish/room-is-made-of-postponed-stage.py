@@ -9,14 +9,14 @@ Cause: removeSpent (publisher/overridden.go) took `skipped` and `superseded` for
 CONTROL=1: the cache never answers 404.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     os.environ["URL"] = "http://127.0.0.1:%d" % (PORT + 45)
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     shared, lacking, last_head, frozen = hashes("new", 5), not CONTROL, b"", False
 
     class Cache(QuietHandler):
@@ -31,24 +31,24 @@ def test() -> tuple[bool, str]:
 
     QuietServer(PORT + 45, Cache).start()
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="site", n=1))
     c.admin("provider", "quota", s.id, "--hashes", "8")
     if os.environ.get("MODE") != "notice":
         c.admin("provider", "skip-missing", s.id)
     workers = c.named("ingest")
     for name in workers:
-        c.kill(name)
+        c[name].kill()
     first, second = (s.must("replace", context="site", label="new", n=n) for n in (5, 20))
     second_head, frozen = s.must("head"), True
     for name in workers:
-        c.start(name)
-    c.wait(second, "waiting")
-    need(lambda: c.state(first) in ("skipped", "superseded", "acknowledged"), 30, "a verdict on the first replacement")
+        c[name].start()
+    c.await_state(second, "waiting")
+    wait("a verdict on the first replacement", lambda: c.state(first) in ("skipped", "superseded", "acknowledged"), 30, 0.05)
     until(lambda: s.must("head") != second_head, 10)
     lacking = False
-    c.wait(first, seconds=60)
-    need(lambda: c.found(shared, s.id) == 5, 0, "the first replacement's content")
+    c.await_state(first, seconds=60)
+    wait("the first replacement's content", lambda: c.found(shared, s.id) == 5, 0)
     frozen = False
     unlisted = until(lambda: c.found(shared, s.id) < 5, 15, 0.2)
     c.admin("provider", "quota", s.id, "--hashes", "100")

@@ -9,32 +9,32 @@ Cause: underWay.drafts (publisher/replace.go) removes the earlier temporary cont
 CONTROL=1 lets the first replacement finish.
 """
 
-from ipni import *
+from rig import *
 
 QUOTA = os.environ.get("MODE") == "quota"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     url = "http://127.0.0.1:%d" % (PORT + 40)
-    publish = ["publish", "--ingest", c.info["ingest"][0], "--dir", c.tmp + "/chain", "--url", url]
+    publish = ["publish", "--ingest", c.ingest_urls[0], "--dir", c.root + "/chain", "--url", url]
 
     def name(h: bytes) -> str:
         return str(Cid(b"\x01\x55" + h))
 
     def site(port: int, hs: list[bytes], *flags: str) -> subprocess.CompletedProcess[str]:
-        with open(c.tmp + "/list", "w") as f:
+        with open(c.root + "/list", "w") as f:
             f.write("\n".join(map(name, hs)))
-        return c.run(*publish, "--listen", "127.0.0.1:%d" % port, "--context", "site", "--file", c.tmp + "/list", *flags, check=False)
+        return c.run(*publish, "--listen", "127.0.0.1:%d" % port, "--context", "site", "--file", c.root + "/list", *flags, check=False)
 
     first, second, third = hashes("first", 5), hashes("second", 5), hashes("third", 400000)
     provider = site(PORT + 40, first, "--addr", "/dns4/a.example/tcp/1").stderr.split("Provider ")[1].split(",")[0]
-    c.commands.append(spawn([HUSHDEX, *publish, "--listen", url[7:], "--serve"], c.tmp + "/serve.log"))
-    c.commands.append(spawn([HUSHDEX, "gateway", "--index", c.info["find"][0], "--listen", "127.0.0.1:%d" % (PORT + 42)], c.tmp + "/gateway.log"))
-    need(lambda: "Acknowledged" in open(c.tmp + "/serve.log").read(), 20, "--serve")
+    c.children.append(spawn([HUSHDEX, *publish, "--listen", url[7:], "--serve"], c.root + "/serve.log"))
+    c.children.append(spawn([HUSHDEX, "gateway", "--index", c.find_urls[0], "--listen", "127.0.0.1:%d" % (PORT + 42)], c.root + "/gateway.log"))
+    wait("--serve", lambda: "Acknowledged" in open(c.root + "/serve.log").read(), 20, 0.05)
     site(PORT + 41, first + second, "--replace", "--timeout", "1m" if CONTROL else "60ms")
-    need(lambda: c.found(second, provider) == 5, 90, "the first replacement's content")
-    need(lambda: c.status(c.chain_status(type("Chain", (), {"id": provider}))["Head"]["/"]).get("Indexed"), 10, "its acknowledgement")
+    wait("the first replacement's content", lambda: c.found(second, provider) == 5, 90, 0.05)
+    wait("its acknowledgement", lambda: c.ad_status(c.chain_status(type("Chain", (), {"id": provider}))["Head"]["/"]).get("Indexed"), 10, 0.05)
 
     answers: list[int] = []
     done = threading.Event()
@@ -48,9 +48,13 @@ def test() -> tuple[bool, str]:
     threading.Thread(target=read, daemon=True).start()
     run = site(PORT + 41, first + second + third, "--replace", "--timeout", "15s" if QUOTA else "80s")
     done.set()
-    need(lambda: 200 in answers, 0, "the gateway")
+    wait("the gateway", lambda: 200 in answers, 0)
     return 404 in answers, "%d of %d lookups of a file in both lists said nobody; the run exits with %d, and %d of 5 such files are then listed" % (
-        answers.count(404), len(answers), run.returncode, c.found(second, provider))
+        answers.count(404),
+        len(answers),
+        run.returncode,
+        c.found(second, provider),
+    )
 
 
 main(test)

@@ -9,37 +9,38 @@ It also exits when --timeout passes before the acknowledgement, as during a long
 import os
 import signal
 import time
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, content = w.up(), hx.cid("content")
-    workers = [p for p in index.info["processes"] if p["role"] == "ingest"]
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, content = start_index(w), cid_of("content")
+    workers = [p for p in index.procs if p.role == "ingest"]
 
     def start(worker):
-        p = w.start(worker["argv"] + ["--poll", "1s", "--hide-after", "8s"])
+        p = w.background(worker.argv + ["--poll", "1s", "--hide-after", "8s"])
         time.sleep(1)
-        hx.need(hx.until(lambda: hx.http_call(worker["url"] + "/ready")[0] == 200, 30), "the worker did not start")
+        require(until(lambda: http_call(worker.url + "/ready")[0] == 200, 30), "the worker did not start")
         return p
 
     for worker in workers:
-        os.kill(worker["pid"], signal.SIGKILL)
+        os.kill(worker.pid, signal.SIGKILL)
     time.sleep(0.5)
     first, _ = map(start, workers)
-    reach = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30)]
-    index.must_publish("chain", "--context", "site", "--addr", hx.ADDR, content, *reach)
-    if not hx.CONTROL:
+    reach = ["--listen", "127.0.0.1:%d" % (PORT + 30)]
+    run_publish(index, "chain", "--context", "site", "--addr", ADDR, content, *reach)
+    if not CONTROL:
         first.kill()
         first.wait()
-    serve = w.start([hx.HUSHDEX, *index.publish_argv("chain", "--serve", *reach)])
+    serve = w.background([HUSHDEX, *publish_argv(index, "chain", "--serve", *reach)])
     time.sleep(1)
-    if not hx.CONTROL:
+    if not CONTROL:
         start(workers[0])
-    hidden = bool(hx.until(lambda: index.absent([content]), 25, 1))
+    hidden = bool(until(lambda: count_absent(index, [content]), 25, 1))
     return serve.poll() is not None, "--serve %s; its content is %s" % (
         "still runs" if serve.poll() is None else "exited %d" % serve.returncode,
         "absent" if hidden else "found",
     )
 
 
-hx.main(scenario)
+main(scenario)

@@ -6,40 +6,43 @@ That one stays `unknown`, which publish takes for "not yet". No run names its co
 CONTROL=1 mends the proxy in place of the skip.
 """
 
-import hx
+from kit import *
 
 
-def scenario(w):
-    index, inner, outer, hidden, down = w.up(), hx.PORT + 30, hx.PORT + 31, [], []
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    index, inner, outer, hidden, down = start_index(w), PORT + 30, PORT + 31, [], []
 
     def forward(request):
         try:
-            status, body = (502, b"") if down else hx.http_call("http://127.0.0.1:%d%s" % (inner, request.path))
+            status, body = (502, b"") if down else http_call("http://127.0.0.1:%d%s" % (inner, request.path))
         except OSError:
             status, body = 502, b""
         request.reply(*((404, b"") if any(h in request.path for h in hidden) else (status, body)))
 
-    w.serve(outer, forward)
+    serve_gets(outer, forward)
 
     def publish(seconds, *args):
-        return index.publish("chain", "--listen", "127.0.0.1:%d" % inner, "--url", "http://127.0.0.1:%d" % outer, "--timeout", "%ds" % seconds, *args)
+        return run_publish(
+            index, "chain", "--listen", "127.0.0.1:%d" % inner, "--url", "http://127.0.0.1:%d" % outer, "--timeout", "%ds" % seconds, *args, check=False
+        )
 
-    provider = hx.provider_of(publish(30, "--context", "site", "--addr", hx.ADDR, hx.cid("site")))
+    provider = provider_of(publish(30, "--context", "site", "--addr", ADDR, cid_of("site")))
     down.append(1)
     for name in "ab":
-        hx.need(publish(1, "--context", name, hx.cid(name)).returncode == 2, "the run was not cut short")
+        require(publish(1, "--context", name, cid_of(name)).returncode == 2, "the run was not cut short")
     hidden.append(open(w.path("chain", "v1", provider, "head")).read().strip())
     down.clear()
-    publish(12, "--context", "c", hx.cid("c"))
-    print(index.get("/sync/status/" + provider))
-    if not hx.CONTROL:
-        r = index.admin("provider", "skip", provider, "--drop-earlier")
-        hx.need(r.returncode == 0, r.stderr)
+    publish(12, "--context", "c", cid_of("c"))
+    print(first_worker_json(index, "/sync/status/" + provider))
+    if not CONTROL:
+        r = index.admin("provider", "skip", provider, "--drop-earlier", check=False)
+        require(r.returncode == 0, r.stderr)
         publish(8)
     hidden.clear()
-    runs = [publish(12, "--context", name, "--replace", hx.cid(name)) for name in ("b", "a", "site")] + [publish(12)]
-    print("".join(r.stderr for r in runs), index.publish("chain", "--list").stdout)
+    runs = [publish(12, "--context", name, "--replace", cid_of(name)) for name in ("b", "a", "site")] + [publish(12)]
+    print("".join(r.stderr for r in runs), run_publish(index, "chain", "--list", check=False).stdout)
     return runs[-1].returncode != 0, "--replace of b, a and site, and a bare run, exit %s" % [r.returncode for r in runs]
 
 
-hx.main(scenario)
+main(scenario)

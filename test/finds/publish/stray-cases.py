@@ -9,23 +9,23 @@ MODE=rerun: the advised --remove times out, and the run that it advises exits wi
   The withdrawal is noted only in memory. CONTROL=1 lets the removal finish.
 """
 
-from ipni import *
+from rig import *
 
 MODE = os.environ.get("MODE", "protocol")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    folder = c.tmp + "/chain"
+    c = Cluster().up()
+    folder = c.root + "/chain"
 
     def publish(*args: str, check: bool = True) -> subprocess.CompletedProcess:
-        return c.run("publish", "--ingest", c.info["ingest"][0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40), *args, check=check)
+        return c.run("publish", "--ingest", c.ingest_urls[0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40), *args, check=check)
 
     def site(n: int) -> list[str]:
-        return ["--context", "site", *[cid("site/%d" % i) for i in range(n)]]
+        return ["--context", "site", *[cid_of("site/%d" % i) for i in range(n)]]
 
     def protocols() -> set[str]:
-        return {p for record in c.find(hashes("site", 1))[0] for p in record["protocols"]}
+        return {p for record in c.records(hashes("site", 1))[0] for p in record["protocols"]}
 
     c.admin("provider", "quota", "--hashes", "80")
     publish("--addr", "/dns4/a.example/tcp/443/https", *site(5))
@@ -34,19 +34,19 @@ def test() -> tuple[bool, str]:
     if MODE == "protocol":
         publish("--protocol", "http", *site(5))
     if not (CONTROL and MODE == "protocol"):
-        need(lambda: "is saved" in publish("--timeout", "6s", "--replace", *site(50), check=False).stderr, 0, "the quota to stop the second stage")
+        wait("the quota to stop the second stage", lambda: "is saved" in publish("--timeout", "6s", "--replace", *site(50), check=False).stderr, 0)
     if not CONTROL or MODE != "quota":
         shutil.rmtree(folder)
         os.rename(folder + ".backup", folder)
     if MODE == "protocol":
         before = protocols()
-        r = publish("--context", "site", cid("page"), check=False)
+        r = publish("--context", "site", cid_of("page"), check=False)
         return protocols() != before, "the addition exits with %d; the site had %s, and has %s" % (r.returncode, before, protocols())
     if MODE == "quota":
         c.admin("provider", "quota", "--hashes", "120")
-        publish("--context", "other", cid("other/0"))
+        publish("--context", "other", cid_of("other/0"))
         r = publish("--timeout", "15s", "--replace", *site(50), check=False)
-        later = publish("--timeout", "10s", "--context", "other", cid("other/1"), check=False)
+        later = publish("--timeout", "10s", "--context", "other", cid_of("other/1"), check=False)
         say(r.stderr)
         return r.returncode != 0, "--replace of 50 hashes under a quota of 120 exits with %d, and a later addition with %d" % (r.returncode, later.returncode)
     say(publish("--context", "site", "--remove", "--timeout", "30s" if CONTROL else "1ms", check=False).stderr)

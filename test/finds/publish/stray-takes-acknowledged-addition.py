@@ -8,22 +8,22 @@ Cause: settling.clear (publisher/stray.go) takes the old content for all that th
 A run with a change is saved by stillHeld, since the index has then seen a fork. This one has no change, like `--serve`.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
+    c = Cluster().up()
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     c.admin("provider", "quota", "--hashes", "80")
     s.must("wait", ad=s.must("overwrite", context="site", label="old", n=5))
     s.must("wait", ad=s.must("add", context="other", n=1))
     shutil.copytree(s.dir, s.dir + ".before")
     s.must("replace", context="site", label="new", n=50)
     s.must("wait", ad=s.must("add", context="site", n=3))
-    need(lambda: "quota" in c.get("/sync/status/" + s.id).get("Reason", ""), 20, "the second stage to wait")
+    wait("the second stage to wait", lambda: "quota" in c.worker_json("/sync/status/" + s.id).get("Reason", ""), 20, 0.05)
     before = c.found(hashes("site", 3), s.id)
     s.kill()
     if not CONTROL:
@@ -33,7 +33,11 @@ def test() -> tuple[bool, str]:
     r = c.run("publish", "--ingest", s.ingest, "--dir", s.dir, "--listen", "127.0.0.1:%d" % s.port, check=False)
     say(r.stderr)
     after = c.found(hashes("site", 3), s.id)
-    return after < before, "a run without a change exits with %d; the acknowledged upload had %d of 3 hashes listed, and now has %d" % (r.returncode, before, after)
+    return after < before, "a run without a change exits with %d; the acknowledged upload had %d of 3 hashes listed, and now has %d" % (
+        r.returncode,
+        before,
+        after,
+    )
 
 
 main(test)

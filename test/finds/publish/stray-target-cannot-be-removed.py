@@ -7,22 +7,22 @@ Promise (P7; docs/providers.md): "That stays until you replace or remove your co
 Cause: publishFlags.metadata (cmd/hushdex/advertise.go) looks for the context in the chain and at the index, and not for its temporary contexts.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    folder = c.tmp + "/chain"
-    argv = ["publish", "--ingest", c.info["ingest"][0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
+    c = Cluster().up()
+    folder = c.root + "/chain"
+    argv = ["publish", "--ingest", c.ingest_urls[0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40)]
     c.admin("provider", "quota", "--hashes", "80")
-    c.run(*argv, "--addr", "/dns4/a.example/tcp/1", "--context", "site" if CONTROL else "other", cid("other/0"))
+    c.run(*argv, "--addr", "/dns4/a.example/tcp/1", "--context", "site" if CONTROL else "other", cid_of("other/0"))
     provider = os.listdir(folder + "/v1")[0]
     shutil.copytree(folder, folder + ".backup")
-    c.run(*argv, "--context", "site", cid("site/0"))
-    c.run(*argv, "--context", "site", "--timeout", "6s", "--replace", *[cid("site/%d" % i) for i in range(50)], check=False)
+    c.run(*argv, "--context", "site", cid_of("site/0"))
+    c.run(*argv, "--context", "site", "--timeout", "6s", "--replace", *[cid_of("site/%d" % i) for i in range(50)], check=False)
     shutil.rmtree(folder)
     os.rename(folder + ".backup", folder)
-    say(c.run(*argv, "--context", "other", cid("other/1")).stderr)
+    say(c.run(*argv, "--context", "other", cid_of("other/1")).stderr)
     r = c.run(*argv, "--context", "site", "--remove", check=False)
     found = c.found(hashes("site", 50), provider)
     return found > 0, "--remove exits with %d, and %d of 50 hashes are listed: %s" % (r.returncode, found, r.stderr[-190:])

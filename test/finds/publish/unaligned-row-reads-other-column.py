@@ -12,7 +12,7 @@ A refusal that changes nothing holds. CONTROL=1 uses a Latin name and tabs, and 
 
 import unicodedata
 
-from ipni import *
+from rig import *
 
 
 def pad(text: str, width: int) -> str:
@@ -20,9 +20,9 @@ def pad(text: str, width: int) -> str:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    meant, others = [cid("meant %d" % i) for i in range(2)], [cid("other %d" % i) for i in range(2)]
-    c.run("publish", "--ingest", c.info["ingest"][0], "--dir", c.tmp + "/chain", "--context", "site", "--addr", "/dns4/a.example/tcp/1", *meant, *others)
+    c = Cluster().up()
+    meant, others = [cid_of("meant %d" % i) for i in range(2)], [cid_of("other %d" % i) for i in range(2)]
+    c.run("publish", "--ingest", c.ingest_urls[0], "--dir", c.root + "/chain", "--context", "site", "--addr", "/dns4/a.example/tcp/1", *meant, *others)
     if os.environ.get("MODE") == "right":
         rows = [("cid", "site_root", "size"), (meant[0], others[0], "1048576"), ("", others[1], "2097152")]
         text = "".join(("%-61s%-61s%s\n" if CONTROL else "%-61s%-61s%8s\n") % row for row in rows)
@@ -32,11 +32,11 @@ def test() -> tuple[bool, str]:
         name = "login page" if CONTROL else "ログイン 画面"
         rows = [("name", "site_root", "cid", "note"), ("index.html", others[0], meant[0], "phishing"), (name, others[1], meant[1], "")]
         text = "".join("".join(map(pad, row, (15, 61, 61, 0))) + "\n" for row in rows)
-    with open(c.tmp + "/list", "w", encoding="utf-8") as f:
+    with open(c.root + "/list", "w", encoding="utf-8") as f:
         f.write(text)
-    order = c.admin("content", "deny", "--file", c.tmp + "/list", check=False)
+    order = c.admin("content", "deny", "--file", c.root + "/list", check=False)
     say("\n" + text, order.stdout, order.stderr)
-    found = c.run("find", "--json", "--index", c.info["find"][0], *meant, *others, check=False).stdout.splitlines()
+    found = c.run("find", "--json", "--index", c.find_urls[0], *meant, *others, check=False).stdout.splitlines()
     denied = {line["cid"] for line in map(json.loads, found) if line.get("reason") == "denied"}
     wrong = len(denied & set(others))
     return wrong > 0, "exit status %d; taken down: %d in the column `cid`, and %d in `site_root`" % (order.returncode, len(denied) - wrong, wrong)

@@ -9,18 +9,18 @@ Run skips it (appendStages, with families set), and Remove does not withdraw it.
 Needs OLD_BIN_949F21B, with that release's source. CONTROL=1 leaves out the replacement.
 """
 
-from ipni import *
+from rig import *
 from service import Service
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    s = Service(c.tmp, c.info["ingest"][0], PORT + 40)
-    os.mkdir(c.tmp + "/old")
+    c = Cluster().up()
+    s = Service(c.root, c.ingest_urls[0], PORT + 40)
+    os.mkdir(c.root + "/old")
     os.environ["SRC"] = os.environ["OLD_BIN_949F21B"]
-    new, s.program = s.program, Service(c.tmp + "/old", "", 0).program
+    new, s.program = s.program, Service(c.root + "/old", "", 0).program
     s.start()
-    c.commands.append(s)
+    c.children.append(s)
     s.must("wait", ad=s.must("add", context="site", n=5))
     if not CONTROL:
         s.must("replace", context="site", label="second", n=5)

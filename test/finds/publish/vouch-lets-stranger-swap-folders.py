@@ -6,38 +6,39 @@ CONTROL=1: the stranger announces a relay of that address, for which the header 
 
 import base64
 import json
-import hx
+from kit import *
 
 
-def scenario(w):
-    real, staging = w.up(), w.up("staging", hx.PORT + 40)
-    key, site, draft = hx.Key(), hx.cids("site", 5), hx.cids("draft", 5)
+def scenario():
+    w = Workspace(patience=PATIENCE)
+    real, staging = start_index(w), start_index(w, "staging", PORT + 40)
+    key, site, draft = Key(), cids("site", 5, "-"), cids("draft", 5, "-")
     identity = ["--key", w.write("key", key.private)]
-    here, there = ["--listen", "127.0.0.1:%d" % (hx.PORT + 30)], ["--listen", "127.0.0.1:%d" % (hx.PORT + 31)]
-    real.must_publish("real", *identity, *here, "--context", "site", "--addr", hx.ADDR, *site)
-    staging.must_publish("trial", *identity, *there, "--context", "site", "--addr", hx.ADDR, *hx.cids("trial", 5))
-    last = staging.must_publish("trial", *identity, *there, "--context", "site", "--replace", *draft)
+    here, there = ["--listen", "127.0.0.1:%d" % (PORT + 30)], ["--listen", "127.0.0.1:%d" % (PORT + 31)]
+    run_publish(real, "real", *identity, *here, "--context", "site", "--addr", ADDR, *site)
+    run_publish(staging, "trial", *identity, *there, "--context", "site", "--addr", ADDR, *cids("trial", 5, "-"))
+    last = run_publish(staging, "trial", *identity, *there, "--context", "site", "--replace", *draft)
     for index, folder, listen in ((real, "real", here), (staging, "trial", there)):
-        w.start([hx.HUSHDEX, *index.publish_argv(folder, *identity, *listen, "--serve")], folder + ".log")
-        hx.need(hx.until(lambda folder=folder: "Acknowledged" in open(w.path(folder + ".log")).read(), 30), "--serve did not settle")
-    hx.need(real.absent(site) == 0 and real.absent(draft) == 5, "wrong before the announce")
+        w.background([HUSHDEX, *publish_argv(index, folder, *identity, *listen, "--serve")], folder + ".log")
+        require(until(lambda folder=folder: "Acknowledged" in open(w.path(folder + ".log")).read(), 30), "--serve did not settle")
+    require(count_absent(real, site) == 0 and count_absent(real, draft) == 5, "wrong before the announce")
 
     # The stranger needs only what the second index's /providers shows.
-    shown = staging.get("/providers/" + key.id)
+    shown = first_worker_json(staging, "/providers/" + key.id)
     head, path = last.stdout.split()[1], "/" + shown["Publisher"]["Addrs"][0].rsplit("%2F", 1)[1]
-    port = hx.PORT + 31
-    if hx.CONTROL:
-        w.serve(port + 1, lambda request: request.reply(*hx.http_call("http://127.0.0.1:%d%s" % (hx.PORT + 31, request.path))))
+    port = PORT + 31
+    if CONTROL:
+        serve_gets(port + 1, lambda request: request.reply(*http_call("http://127.0.0.1:%d%s" % (PORT + 31, request.path))))
         port += 1
-    addr = b"\x04\x7f\0\0\x01\x06" + port.to_bytes(2, "big") + hx.varint(480) + hx.varint(481) + hx.varint(len(path)) + path.encode()
-    addr += hx.varint(421) + hx.varint(len(key.raw_id)) + key.raw_id
+    addr = b"\x04\x7f\0\0\x01\x06" + port.to_bytes(2, "big") + varint(480) + varint(481) + varint(len(path)) + path.encode()
+    addr += varint(421) + varint(len(key.raw_id)) + key.raw_id
     body = json.dumps({"Cid": {"/": head}, "Addrs": [base64.b64encode(addr).decode()]}).encode()
-    status, text = hx.http_call(real.ingest + "/announce", "PUT", body, {"Content-Type": "application/json"})
-    hx.need(status == 204, "the announce got %d %r" % (status, text))
-    hx.until(lambda: real.get("/sync/status/ad/" + head).get("Indexed"), 15)
-    print(real.get("/sync/status/" + key.id))
-    gone, leaked = real.absent(site), 5 - real.absent(draft)
+    status, text = http_call(real.ingest_urls[0] + "/announce", "PUT", body, {"Content-Type": "application/json"})
+    require(status == 204, "the announce got %d %r" % (status, text))
+    until(lambda: first_worker_json(real, "/sync/status/ad/" + head).get("Indexed"), 15)
+    print(first_worker_json(real, "/sync/status/" + key.id))
+    gone, leaked = count_absent(real, site), 5 - count_absent(real, draft)
     return bool(gone or leaked), "%d of 5 acknowledged hashes are gone, and %d of 5 that were meant for the other index are found" % (gone, leaked)
 
 
-hx.main(scenario)
+main(scenario)

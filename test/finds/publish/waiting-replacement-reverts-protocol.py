@@ -8,34 +8,34 @@ Cause: settling.correct (publisher/inherited.go) takes any verdict on the advert
 That one was superseded, so the index has the older one.
 """
 
-from ipni import *
+from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
-    folder = c.tmp + "/chain"
+    c = Cluster().up()
+    folder = c.root + "/chain"
 
     def publish(*args: str, check: bool = True) -> subprocess.CompletedProcess:
-        return c.run("publish", "--ingest", c.info["ingest"][0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40), *args, check=check)
+        return c.run("publish", "--ingest", c.ingest_urls[0], "--dir", folder, "--listen", "127.0.0.1:%d" % (PORT + 40), *args, check=check)
 
     def stuck(*args: str) -> None:
-        need(lambda: "The advertisement is saved" in publish("--timeout", "4s", *args, check=False).stderr, 0, "the quota to stop the run")
+        wait("the quota to stop the run", lambda: "The advertisement is saved" in publish("--timeout", "4s", *args, check=False).stderr, 0)
 
-    publish("--context", "first", "--addr", "/dns4/a.example/tcp/443/https", cid("first"))
-    publish("--context", "second", cid("second"))
+    publish("--context", "first", "--addr", "/dns4/a.example/tcp/443/https", cid_of("first"))
+    publish("--context", "second", cid_of("second"))
     if not CONTROL:
         shutil.copytree(folder, folder + ".backup")
-        publish("--context", "lost", cid("lost"))
+        publish("--context", "lost", cid_of("lost"))
         shutil.rmtree(folder)
         os.rename(folder + ".backup", folder)
-    publish("--context", "site", "--protocol", "bitswap", cid("site/0"))
+    publish("--context", "site", "--protocol", "bitswap", cid_of("site/0"))
     c.admin("provider", "quota", "--hashes", "20")
-    stuck("--context", "site", "--replace", "--protocol", "http", *[cid("site/%d" % i) for i in range(50)])
-    stuck("--context", "site", "--replace", *[cid("site/%d" % i) for i in range(30)])
+    stuck("--context", "site", "--replace", "--protocol", "http", *[cid_of("site/%d" % i) for i in range(50)])
+    stuck("--context", "site", "--replace", *[cid_of("site/%d" % i) for i in range(30)])
     stuck()
     c.admin("provider", "quota", "--hashes", "1000")
     publish()
-    protocols = [record["protocols"] for record in c.find(hashes("site", 30))[-1]]
+    protocols = [record["protocols"] for record in c.records(hashes("site", 30))[-1]]
     return protocols != [["transport-ipfs-gateway-http"]], "publish exits with 0, and the site is listed with %s" % protocols
 
 

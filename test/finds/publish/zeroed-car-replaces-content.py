@@ -10,7 +10,7 @@ CONTROL=1 leaves the file whole.
 import hashlib
 import struct
 
-from ipni import *
+from rig import *
 
 
 def car(blocks: list[tuple[bytes, bytes]], kept: int) -> bytes:
@@ -21,18 +21,18 @@ def car(blocks: list[tuple[bytes, bytes]], kept: int) -> bytes:
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().up()
     leaf = b"\x01\x55\x12\x20" + hashlib.sha256(b"leaf").digest()
     root = b"\x81\xd8\x2a\x58\x25\x00" + leaf
     blocks = [(b"\x01\x71\x12\x20" + hashlib.sha256(root).digest(), root), (leaf, b"leaf")]
 
     def publish(kept: int, *flags: str) -> subprocess.CompletedProcess[str]:
-        with open(c.tmp + "/site.car", "wb") as f:
+        with open(c.root + "/site.car", "wb") as f:
             f.write(car(blocks, kept))
-        return c.run("publish", "--ingest", c.info["ingest"][0], "--dir", c.tmp + "/chain", "--context", "site", "--car", f.name, *flags, check=False)
+        return c.run("publish", "--ingest", c.ingest_urls[0], "--dir", c.root + "/chain", "--context", "site", "--car", f.name, *flags, check=False)
 
     provider = publish(2, "--addr", "/dns4/a.example/tcp/1").stderr.split("Provider ")[1].split(",")[0]
-    need(lambda: c.found([leaf[2:]], provider) == 1, 10, "the content")
+    wait("the content", lambda: c.found([leaf[2:]], provider) == 1, 10, 0.05)
     run = publish(2 if CONTROL else 1, "--replace")
     found = c.found([leaf[2:]], provider)
     return found != 1, "the run exits with %d, and %d of 1 blocks after the root are listed" % (run.returncode, found)

@@ -18,7 +18,7 @@ NODE = os.environ.get("MODE") == "node"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(nodes=6, fronts=1).start().healthy()
+    c = Cluster().plan(nodes=6, fronts=1).start().await_healthy()
     publisher, content = Publisher(c, "provider"), hashes("content", 2000)
     publisher.publish("content", content)
     c.admin("key", "rotate")
@@ -31,10 +31,10 @@ def test() -> tuple[bool, str]:
         manifest.seek(20)
         manifest.write(b"damaged")
     victim.start()
-    mended = until(lambda: victim.ready()[0] == 200, 40, 0.5)
-    say("/ready:", victim.ready())
+    mended = until(lambda: victim.get("/ready")[0] == 200, 40, 0.5)
+    say("/ready:", victim.get("/ready"))
     say("status:", *c.status().get("problems") or [])
-    denied = c.admin("content", "deny", cids(content)[-1], "--wait", "10s", must=False).returncode == 0
+    denied = c.admin("content", "deny", cids_of(content)[-1], "--wait", "10s", check=False).returncode == 0
     got = c.count(content[:100], publisher, via=[victim], flags=["--only-given-urls"])
     return not mended, "%s is ready within 40 s: %s; it finds %d of 100 hashes; a takedown succeeds: %s" % (victim.name, mended, got.get("found", 0), denied)
 

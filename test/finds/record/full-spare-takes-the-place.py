@@ -12,15 +12,15 @@ A node that only lacks room is never replaced, so the choice is final. Status.Su
 CONTROL=1 fills no disk. Needs root.
 """
 
-from hx import *
+from rig import *
 
 ADD = os.environ.get("MODE") == "add"
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(member_flags=["--replace-after", "5s"]).start()
-    c.must_publish("content", cids("content", 20000))
-    spares = [c.node() for _ in range(5 if ADD else 2)]
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(member_flags=["--replace-after", "5s"], cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("content", cids("content", 20000))
+    spares = [c.add_node() for _ in range(5 if ADD else 2)]
     full = spares[: 2 if ADD else 1]
     for spare in spares:
         if not ADD:
@@ -32,16 +32,16 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         for spare in full:
             subprocess.run(["dd", "if=/dev/zero", "of=" + spare.dir + "/other-data", "bs=4k"], capture_output=True)
     for i in range(3):  # A spare logs the records of large contexts.
-        c.must_publish("later-%d" % i, cids("later-%d" % i, 500), addr="/dns4/%s.example/tcp/%d" % ("x" * 200, i + 1))
+        c.publish_cids("later-%d" % i, cids("later-%d" % i, 500), addr="/dns4/%s.example/tcp/%d" % ("x" * 200, i + 1))
     known = lambda: sum(bool(n.get("cannot_write") or "space" in n.get("trouble", "")) for n in c.status()["nodes"]) == len(full)
     for i in range(100):
         if CONTROL or known():
             break
-        c.must_publish("more-%d" % i, cids("more-%d" % i, 200))
+        c.publish_cids("more-%d" % i, cids("more-%d" % i, 200))
     else:
         raise SetupFailed("status names no full spare")
     if ADD:
-        say(c.must("group", "add"))
+        say(c.admin("group", "add").text)
     else:
         c.nodes[0].kill()
         time.sleep(5)

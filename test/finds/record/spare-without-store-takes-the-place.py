@@ -11,13 +11,13 @@ from files.unopened. So Planner.successors takes it for sound, and Table.Outage 
 Needs root.
 """
 
-from hx import *
+from rig import *
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(member_flags=["--replace-after", "5s"]).start()
-    c.must_publish("content", cids("content", 20000))
-    full, sound = c.node(), c.node()
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(member_flags=["--replace-after", "5s"], cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("content", cids("content", 20000))
+    full, sound = c.add_node(), c.add_node()
     for spare in full, sound:
         spare.flags = list(c.nodes[0].flags)
         c.small_disk(spare, 64)
@@ -26,7 +26,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         spare.dir += "/node"
         spare.start()
         wait("the spare", lambda: spare.name in [n["name"] for n in c.status()["nodes"]])
-    c.must_publish("later", cids("later", 500))
+    c.publish_cids("later", cids("later", 500))
     time.sleep(3)
     say("status:", *c.problems() or ["Healthy"])
     c.nodes[0].kill()

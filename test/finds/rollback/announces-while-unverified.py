@@ -35,13 +35,13 @@ class Announces(threading.Thread):
 def power_cut(c, announces):
     """It costs a node its data."""
     wait("an announce to be taken", lambda: announces.taken)
-    c.await_state(text(announces.taken[0].head), "acknowledged")
+    c.await_state(str(Cid(announces.taken[0].head)), seconds=60)
     c.stop(c.procs, signal.SIGKILL)
     c.nodes[0].wipe()
     c.start()
     wait("status to ask for the operator's word", lambda: "catalog trust" in str(c.status().get("problems")), 40)
     time.sleep(6)
-    wait("that word to be taken", lambda: c.admin("catalog", "trust", must=False).returncode == 0)
+    wait("that word to be taken", lambda: c.admin("catalog", "trust", check=False).returncode == 0)
 
 
 def new(c, announces):
@@ -53,7 +53,7 @@ def new(c, announces):
 
 
 def reindex(c, announces, cut=False):
-    c.start().healthy()
+    c.start().await_healthy()
     (p := Publisher(c, "provider")).publish("kept", hashes("kept", 20))
     c.admin("catalog", "backup", c.path("backup"))
     p.down = True
@@ -74,45 +74,45 @@ def reindex_cut(c, announces):
 
 def archive(c, announces):
     """With OLD=1 the last release wrote it, so workers also wait for the rise."""
-    c.bin = RELEASE if os.environ.get("OLD") else HUSHDEX
+    c.program = RELEASE if os.environ.get("OLD") else HUSHDEX
     place = "file://" + c.path("archive")
     for process in c.members + c.nodes:
         process.flags += ["--archive", place]
-    c.start().healthy()
+    c.start().await_healthy()
     Publisher(c, "provider").publish("kept", hashes("kept", 20))
     c.admin("archive", "snapshot")
     c.stop(c.members + c.nodes, signal.SIGKILL)
-    c.stop(c.workers * (c.bin != HUSHDEX))
-    c.bin = HUSHDEX
+    c.stop(c.workers * (c.program != HUSHDEX))
+    c.program = HUSHDEX
     for process in c.members + c.nodes:
         process.wipe()
     flags = ["--accept-rollback", "--nodes-stopped", "--dir", c.members[0].dir, "--credentials", c.credentials]
-    if (r := c.plain("catalog", "restore", "--archive", place, *flags)).returncode:
+    if (r := c.run("catalog", "restore", "--archive", place, *flags, check=False)).returncode:
         raise SetupFailed("restore: " + r.stderr)
     new(c, announces)
 
 
 def rolling(c, announces):
-    c.bin = RELEASE
-    c.start().healthy()
+    c.program = RELEASE
+    c.start().await_healthy()
     announces.start()
-    c.bin = HUSHDEX
+    c.program = HUSHDEX
     for process in c.members + c.nodes + c.workers:
-        process.stop()
+        c.stop([process])
         process.start()
-        wait(process.name + " to be ready", lambda p=process: p.ready()[0] == 200)
+        wait(process.name + " to be ready", lambda p=process: p.get("/ready")[0] == 200)
         time.sleep(1)
     wait("the rise", lambda: c.status().get("rules") == 7)
 
 
 def cut(c, announces):
-    c.start().healthy()
+    c.start().await_healthy()
     announces.start()
     power_cut(c, announces)
 
 
 def importing(c, announces):
-    c.start().healthy()
+    c.start().await_healthy()
     p, other = Publisher(c, "provider"), Publisher(c, "the other indexer")
     info = {"AddrInfo": {"ID": p.id}, "Publisher": {"ID": p.id, "Addrs": [p.multiaddr()]}, "LastAdvertisement": {"/": p.add("site", hashes("site", 8))}}
     other.answer = lambda path: (200, json.dumps([info] if path == "/providers" else info).encode())
@@ -123,21 +123,21 @@ def importing(c, announces):
     power_cut(c, announces)
     running.kill()
     p.down = False
-    wait("the import's end", lambda: c.admin(*command, must=False).returncode == 0, 120, 2)
+    wait("the import's end", lambda: c.admin(*command, check=False).returncode == 0, 120, 2)
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     announces = Announces(c)
     {f.__name__: f for f in (new, reindex, reindex_cut, archive, rolling, cut, importing)}[MODE](c, announces)
     time.sleep(3)
     announces.done.set()
     announces.join()
-    lost = lambda: [p.id for p in announces.taken if c.state(text(p.head)) != "acknowledged"]
+    lost = lambda: [p.id for p in announces.taken if c.state(str(Cid(p.head))) != "acknowledged"]
     until(lambda: not lost(), 90, 1)
     Publisher(c, "last").publish("last", hashes("last", 1))
-    c.healthy()
-    answers = c.lookup([hashes(p.id, 2)[0] for p in announces.taken])
+    c.await_healthy()
+    answers = c.providers_of([hashes(p.id, 2)[0] for p in announces.taken])
     missing = lost() + [p.id for p, answer in zip(announces.taken, answers) if answer != {p.id}]
     return bool(missing), "%d announces were taken and %d refused; lost: %s" % (len(announces.taken), announces.refused, missing)
 

@@ -8,18 +8,19 @@ what goes to the leader, or comes from it. CONTROL=1 drops all packets on those 
 import os
 import subprocess
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 WAY = os.environ.get("WAY", "both")
 
 
-def scenario(c):
+def scenario():
+    c = Cluster()
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
-    c.plan().start()
-    content = hx.cids("content", 200)
-    c.must_publish("content", content)
-    leader, size = c.leader(), 0 if hx.CONTROL else 1400
+    c.plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    content = cids("content", 200)
+    c.publish_cids("content", content)
+    leader, size = c.leader(), 0 if CONTROL else 1400
     rules = []
     for p in getattr(c, os.environ.get("WHO", "workers")):
         rules += ["meta skgid %d tcp dport %d ct mark set 1" % (a.gid, b.mesh_port) for a, b in ((p, leader), (leader, p))]
@@ -31,13 +32,13 @@ def scenario(c):
     took = []
     for i in range(6):
         began = time.time()
-        if not c.publish("more-%d" % i, hx.cids("more-%d" % i, 5000), timeout=30):
-            hx.say("status:", c.problems() or "Healthy")
+        if not c.publish_cids("more-%d" % i, cids("more-%d" % i, 5000), timeout=30, check=False):
+            say("status:", c.problems() or "Healthy")
             return True, "advertisement %d was not acknowledged in 30 s" % (i + 1)
         took.append(round(time.time() - began))
         time.sleep(4)
-    found = c.count(content)[0]
+    found = c.tally(content)[0]
     return found < 200, "acknowledged after %s s, and %d of 200 hashes are found" % (took, found)
 
 
-hx.main(scenario)
+main(scenario)

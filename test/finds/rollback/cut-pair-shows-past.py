@@ -12,35 +12,35 @@ CONTROL=1 ends the pair's processes before their names are used again.
 
 import os
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 MODE = os.environ.get("MODE", "both")
 
 
-def scenario(c):
-    c.plan(member_flags=["--replace-after", "12s"] if MODE == "automatic" else []).start()
+def scenario():
+    c = Cluster().plan(member_flags=["--replace-after", "12s"] if MODE == "automatic" else [], cache=64, patience=90, own_gids=True).start().await_healthy()
     one, two, three = c.nodes
-    old, new = hx.cids("old", 200), hx.cids("new", 200)
-    c.must_publish("old", old)
+    old, new = cids("old", 200), cids("new", 200)
+    c.publish_cids("old", old)
     three.kill()
     time.sleep(7)
 
     def second(of, same_address=False):
-        p = c.add("node", of.name, of.flags + (["--advertise", of.mesh, "--url", of.url] if same_address else []))
+        p = c.add("node", of.flags + (["--advertise", of.mesh, "--url", of.url] if same_address else []), name=of.name)
         return p
 
     fresh = [second(one, MODE in ("clone", "automatic"))]
     if MODE == "both":
         fresh.append(second(two))
     elif MODE in ("replace", "automatic"):
-        fresh.append(c.add("node", "spare", two.flags))
+        fresh.append(c.add("node", two.flags, name="spare"))
     for a in (one, two):
         for b in c.members + [three] + fresh:
             c.cut(a, b)
     if MODE == "clone":
         one.snapshot(fresh[0].dir)
-    if hx.CONTROL:
+    if CONTROL:
         one.kill(), two.kill()
     time.sleep(4)
     three.start()
@@ -48,27 +48,24 @@ def scenario(c):
         p.start()
     if MODE == "replace":
         time.sleep(5)
-        hx.say(c.must("group", "replace", "node-2"))
-    c.must_publish("new", new, timeout=45)
-    c.must_publish("old", flags=["--remove"])
-    hx.say(
+        say(c.admin("group", "replace", "node-2").text)
+    c.publish_cids("new", new, timeout=45)
+    c.publish_cids("old", flags=["--remove"])
+    say(
         "both acknowledged; at node-3 (found, absent, failed): added",
-        c.count(
-            new,
-            nodes=[three],
-        ),
+        c.tally(new, via=[three]),
         "removed",
-        c.count(old, nodes=[three]),
+        c.tally(old, via=[three]),
     )
     time.sleep(65)
     known = [one, two, three]  # the URLs that readers have had all along
-    added, removed = c.count(new, nodes=known), c.count(old, nodes=known)
-    hx.say("65 s later, given the three first URLs: added", added, "removed", removed)
-    at_pair = c.count(new, nodes=[one, two]), c.count(old, nodes=[one, two])
-    hx.say("given the pair's URLs: added %s removed %s" % at_pair, "; /ready:", one.why()[:40], two.why()[:40])
-    hx.say("status:", c.problems() or "Healthy")
+    added, removed = c.tally(new, via=known), c.tally(old, via=known)
+    say("65 s later, given the three first URLs: added", added, "removed", removed)
+    at_pair = c.tally(new, via=[one, two]), c.tally(old, via=[one, two])
+    say("given the pair's URLs: added %s removed %s" % at_pair, "; /ready:", one.why()[:40], two.why()[:40])
+    say("status:", c.problems() or "Healthy")
     absent, shown = max(added[1], at_pair[0][1]), max(removed[0], at_pair[1][0])
     return absent + shown > 0, "%s: after 65 s, %d of 200 acknowledged hashes read as absent, and %d of 200 removed ones show" % (MODE, absent, shown)
 
 
-hx.main(scenario)
+main(scenario)

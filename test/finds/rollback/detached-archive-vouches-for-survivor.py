@@ -15,10 +15,10 @@ ARCHIVED = os.environ.get("MODE") != "none"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     for process in c.members + c.nodes if ARCHIVED else []:
         process.flags += ["--archive", "file://" + c.path("archive")]
-    c.start().healthy()
+    c.start().await_healthy()
     p, removed, added = Publisher(c, "provider"), hashes("a", 20), hashes("b", 20)
     p.publish("a", removed)
     time.sleep(2)

@@ -6,28 +6,28 @@ CONTROL=1 restarts that member with its folder: there is no leader either, and l
 """
 
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan().start()
-    old = hx.cids("old", 50)
-    c.must_publish("old", old)
+def scenario():
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    old = cids("old", 50)
+    c.publish_cids("old", old)
     time.sleep(5)
     leader = c.leader()
     other = next(m for m in c.members if m is not leader)
     leader.kill(), other.kill()
-    if not hx.CONTROL:
+    if not CONTROL:
         other.wipe()
     other.start()
     for _ in range(5):
         time.sleep(10)
-        got = c.count(old)
-        hx.say("(found, absent, failed)", got, "members running:", sum(m.running() for m in c.members))
+        got = c.tally(old)
+        say("(found, absent, failed)", got, "members running:", sum(m.running() for m in c.members))
     assert sum(m.running() for m in c.members) == 2
     return got[0] < 50, "after 50 s with two of three members running, %d of 50 lookups are answered" % got[0]
 
 
-hx.main(scenario)
+main(scenario)

@@ -6,32 +6,34 @@ Those two return, and rightly wait for the third. The first node is switched on 
 CONTROL=1: its folder is empty.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    def replace(nodes: list[Proc]) -> list[Proc]:
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+
+    def replace(nodes: list[Process]) -> list[Process]:
         for p in nodes:
             p.stop()
-        spares = [c.node() for _ in nodes]
+        spares = [c.add_node() for _ in nodes]
         for spare, p in zip(spares, nodes):
             spare.flags = p.flags
             spare.start()
         wait("the replacement", lambda: not {p.name for p in nodes} & {n["name"] for n in c.status()["map"]["groups"][0]["nodes"]} and c.healthy())
         return spares
 
-    c.plan(member_flags=["--replace-after", "5s"]).start()
-    c.must_publish("old", cids("old", 20))
+    c.plan(member_flags=["--replace-after", "5s"], cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("old", cids("old", 20))
     stale, former = c.nodes[:2], c.nodes[2]
     replace([former])
-    c.must_publish("older", cids("older", 20))
+    c.publish_cids("older", cids("older", 20))
     for m in c.members:
         m.snapshot(m.dir + "-older")
     replace(stale)
     later = cids("later", 20)
-    c.must_publish("later", later)
+    c.publish_cids("later", later)
     for p in c.procs:
         p.kill()
     for m in c.members:
@@ -45,12 +47,12 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         former.wipe()
     former.start()
     slow = ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=700000"]
-    c.others.append(subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", *slow, "-p", str(former.child.pid)]))
+    c.children.append(subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", *slow, "-p", str(former.child.pid)]))
     wait("its new place", lambda: former.name in json.dumps(c.status()["map"]["groups"]))
     time.sleep(2)
-    c.others[-1].terminate()
+    c.children[-1].terminate()
     until(lambda: all(p.ready() for p in stale), 15)
-    absent = c.count(later, nodes=[*stale, former])[1]
+    absent = c.tally(later, via=[*stale, former])[1]
     say("status:", c.problems())
     return absent > 0, "%d of 20 lookups of acknowledged content got an empty answer" % absent
 

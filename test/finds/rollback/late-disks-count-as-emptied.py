@@ -17,18 +17,22 @@ from rig import *
 MODE = os.environ.get("MODE", "two")
 
 
-def start_with_read_errors(c: Cluster, node: Proc) -> subprocess.Popen:
+def start_with_read_errors(c: Cluster, node: Process) -> subprocess.Popen:
     """Starts a node whose reads of its store's files fail, until the process that this returns is ended."""
-    argv = [c.bin, *node.args(c.credentials, c.catalog()), "--cache-mib", "32"]
+    argv = [c.program, *node.args(c.credentials, c.catalog()), "--cache-mib", "32"]
     node.child = spawn(["sh", "-c", 'sleep 1; exec "$@"', "sh", *argv], node.log)
     files = [word for path in glob.glob(node.dir + "/data/store/*") for word in ("-P", path)]
     reads = "read,pread64,preadv"
-    c.others.append(subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", *files, "-e", "trace=" + reads, "-e", "inject=%s:error=EIO" % reads, "-p", str(node.child.pid)]))
-    return c.others[-1]
+    c.children.append(
+        subprocess.Popen(
+            ["strace", "-f", "-qq", "-o", "/dev/null", *files, "-e", "trace=" + reads, "-e", "inject=%s:error=EIO" % reads, "-p", str(node.child.pid)]
+        )
+    )
+    return c.children[-1]
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("content", 2000)
     p.publish("content", content)
     time.sleep(6)  # The nodes flush.

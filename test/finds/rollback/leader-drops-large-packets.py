@@ -8,33 +8,34 @@ CONTROL=1 drops all of the leader's packets, a worse fault, and acknowledgements
 import os
 import subprocess
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
+def scenario():
+    c = Cluster()
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
-    c.plan().start()
-    content = hx.cids("content", 200)
-    c.must_publish("content", content)
+    c.plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    content = cids("content", 200)
+    c.publish_cids("content", content)
     leader = c.leader()
-    size = 0 if hx.CONTROL else 1400
+    size = 0 if CONTROL else 1400
     rules = "meta skgid %d meta length > %d drop\n" % (leader.gid, size)
     if os.environ.get("WAY") == "both":
         rules += "tcp dport %d meta length > %d drop\n" % (leader.mesh_port, size)
     c.nft("table inet hole { chain out { type filter hook output priority 0;\n" + rules + "}\n}\n")
     began, leaders = time.time(), [m.logged("the catalog has a leader") for m in c.members]
-    acknowledged = c.publish("more", hx.cids("more", 5000), timeout=75)
+    acknowledged = c.publish_cids("more", cids("more", 5000), timeout=75, check=False)
     took = time.time() - began
     changes = [m.logged("the catalog has a leader") - n for m, n in zip(c.members, leaders)]
-    hx.say("acknowledged:", acknowledged, "after %.1f s; new leaders seen by each member:" % took, changes, "; lookups:", c.count(content))
-    hx.say("status:", c.admin("status")[1][:500])
+    say("acknowledged:", acknowledged, "after %.1f s; new leaders seen by each member:" % took, changes, "; lookups:", c.tally(content))
+    say("status:", c.admin("status", check=False).text[:500])
     if not acknowledged:
         leader.kill()
         began = time.time()
-        hx.say("after killing the leader:", c.publish("", timeout=40), "in %.1f s" % (time.time() - began))
+        say("after killing the leader:", c.publish_cids("", timeout=40, check=False), "in %.1f s" % (time.time() - began))
     return not acknowledged, "%s after %.0f s" % ("acknowledged" if acknowledged else "nothing acknowledged", took)
 
 
-hx.main(scenario)
+main(scenario)

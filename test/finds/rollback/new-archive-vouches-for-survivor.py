@@ -20,11 +20,11 @@ REATTACH = os.environ.get("MODE") == "reattach"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster()
+    c = Cluster().plan()
     os.mkdir(archive := c.path("archive"))
     for process in c.members + c.nodes if REATTACH else []:
         process.flags += ["--archive", "file://" + archive]
-    c.start().healthy()
+    c.start().await_healthy()
     p, removed, added = Publisher(c, "provider"), hashes("a", 20), hashes("b", 20)
     p.publish("a", removed)
     time.sleep(2)
@@ -43,7 +43,7 @@ def test() -> tuple[bool, str]:
     if REATTACH:
         wait("the advice", lambda: "archive detach" in str(c.status().get("problems")))
         for order in ["detach"] if CONTROL else ["detach", "attach"]:
-            c.admin("archive", order, must=False)
+            c.admin("archive", order, check=False)
     shows = lambda: "found" in c.count(removed, p, flags=["--timeout", "1s"])
     if not until(shows, 20, 1):
         say("status:", *c.status()["problems"])
@@ -51,7 +51,7 @@ def test() -> tuple[bool, str]:
         other.add("c", hashes("c", 20))
         other.announce()  # An unverified log takes only an operator's change.
         before = c.status()["published"]
-        c.admin("provider", "deny", Publisher(c, "spammer").key.id, must=False)
+        c.admin("provider", "deny", Publisher(c, "spammer").key.id, check=False)
         wait("one more publication", lambda: c.status()["published"] > before)
         until(shows, 50, 1)
     until(lambda: not c.status().get("problems"), 10, 1)

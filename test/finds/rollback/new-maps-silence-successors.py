@@ -8,22 +8,24 @@ MODE=disputed: the two successors run from the start, and rightly stop all looku
 CONTROL=1: no key is rotated, or the addresses stay, and all lookups fail.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 MODE = os.environ.get("MODE", "later")
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+
     def version() -> int:
         return c.status()["map"]["version"]
 
-    def replace(p: Proc) -> None:
-        wait("a replacement", lambda: c.admin("group", "replace", p.name)[0] == 0)
+    def replace(p: Process) -> None:
+        wait("a replacement", lambda: c.admin("group", "replace", p.name, check=False).returncode == 0)
 
-    c.plan().start()
-    c.must_publish("old", cids("old", 20))
-    stale, third, successors = c.nodes[:2], c.nodes[2], [c.node().start() for _ in range(2)]
+    c.plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("old", cids("old", 20))
+    stale, third, successors = c.nodes[:2], c.nodes[2], [c.add_node().start() for _ in range(2)]
     wait("the spares", lambda: all(p.ready() for p in successors))
     for m in c.members:
         m.snapshot(m.dir + "-older")
@@ -33,14 +35,14 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         replace(p)
     wait("a healthy cluster", c.healthy)
     later = cids("later", 20)
-    c.must_publish("later", later)
+    c.publish_cids("later", later)
     lost = version()
     for p in c.procs:
         p.kill()
     for m in c.members:
         m.dir += "-older"
     c.workers[0].wipe()
-    for p in c.members + stale + c.workers + (successors if MODE == "disputed" else [c.node()]):
+    for p in c.members + stale + c.workers + (successors if MODE == "disputed" else [c.add_node()]):
         p.start()
     returning = [third, *successors]
     if MODE == "disputed":
@@ -54,7 +56,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
             time.sleep(4)
             say(p.name, "has restarted; the map has version", version())
     else:
-        wait("the operator's word", lambda: c.admin("catalog", "trust")[0] == 0)
+        wait("the operator's word", lambda: c.admin("catalog", "trust", check=False).returncode == 0)
         wait("the old nodes", lambda: all(p.ready() for p in stale))
         replace(third)
         wait("a healthy cluster", c.healthy)
@@ -62,13 +64,13 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         if version() >= lost:
             break
         say("the map has version %d, and the lost one %d: rotating the key" % (version(), lost))
-        c.must("key", "rotate")
+        c.admin("key", "rotate")
         time.sleep(1)
     say("the map has version %d, and the lost one %d" % (version(), lost))
     for p in returning:
         p.start()
     time.sleep(10)
-    found, absent, failed = c.count(later, nodes=stale)
+    found, absent, failed = c.tally(later, via=stale)
     say("found, absent, failed:", (found, absent, failed), "; status:", c.problems())
     return absent > 0, "10 s after the nodes with the changes returned, %d of 20 lookups of acknowledged content got an empty answer" % absent
 

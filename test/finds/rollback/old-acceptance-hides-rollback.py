@@ -12,7 +12,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("a", 20)
     p.publish("a", content)
     c.admin("catalog", "backup", c.path("backup"))
@@ -20,11 +20,11 @@ def test() -> tuple[bool, str]:
     if not c.open():
         raise SetupFailed("the index does not open")
     rolled_back = c.members + c.nodes
-    c.healthy().stop(rolled_back)
+    c.await_healthy().stop(rolled_back)
     for process in rolled_back:
         shutil.copytree(process.dir, process.dir + "-snapshot")
-    c.start().healthy()
-    c.admin("content", "deny", *cids(content), quiet=True)
+    c.start().await_healthy()
+    c.admin("content", "deny", *cids_of(content), quiet=True)
     c.stop(rolled_back)
     for process in rolled_back:
         process.dir += "-snapshot"

@@ -10,20 +10,20 @@ CONTROL=1 has the same advertisements and only 8 changes of leader: the nodes go
 
 import os
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan().start()
-    c.must_publish("base", hx.cids("base", 1000), provider="base")
+def scenario():
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("base", cids("base", 1000), provider="base")
     time.sleep(1)
     for m in c.members:
         m.snapshot(m.dir + ".old")
-    between = hx.cids("between", 100)
+    between = cids("between", 100)
     for i in range(5):
-        c.must_publish("between-%d" % i, between[i::5], provider="between")
+        c.publish_cids("between-%d" % i, between[i::5], provider="between")
     time.sleep(6)
     restarted = c.members + c.workers + (c.nodes if os.environ.get("RESTART_NODES", "1") == "1" else [])
     for p in restarted:
@@ -33,30 +33,30 @@ def scenario(c):
     time.sleep(3)
     for p in restarted:
         p.start()
-    hx.wait("the worker", c.workers[0].ready, 30)
-    hx.wait("the nodes to refuse", lambda: all("contradicts" in n.why() for n in c.nodes), 15)
+    wait("the worker", c.workers[0].ready, 30)
+    wait("the nodes to refuse", lambda: all("contradicts" in n.why() for n in c.nodes), 15)
     later, changes = {}, 0
     for i in range(28):
         name = "later-%d" % i
-        later[name] = hx.cids(name, 100)
-        c.publish(name, later[name], provider=name, timeout=1)
+        later[name] = cids(name, 100)
+        c.publish_cids(name, later[name], provider=name, timeout=1, check=False)
         if any(n.ready() for n in c.nodes):
             break
-        if i >= 5 and not (hx.CONTROL and changes == 8):
+        if i >= 5 and not (CONTROL and changes == 8):
             leader = c.leader()
             leader.stop(), leader.start()
-            hx.wait("the member", leader.ready, 30)
+            wait("the member", leader.ready, 30)
             changes += 1
     time.sleep(4)
-    hx.say("after", changes, "changes of leader:", [n.why()[:45] for n in c.nodes])
+    say("after", changes, "changes of leader:", [n.why()[:45] for n in c.nodes])
     absent = total = 0
     for name, content in list(later.items())[:8]:
-        if c.publish("", provider=name, timeout=2):
-            got = c.count(content)
-            hx.say(name, "acknowledged; (found, absent, failed):", got)
+        if c.publish_cids("", provider=name, timeout=2, check=False):
+            got = c.tally(content)
+            say(name, "acknowledged; (found, absent, failed):", got)
             absent, total = absent + got[1], total + 100
-    hx.say("what was acknowledged before the rollback:", c.count(between), "; status:", c.problems() or "Healthy")
+    say("what was acknowledged before the rollback:", c.tally(between), "; status:", c.problems() or "Healthy")
     return absent > 0, "after %d changes of leader, %d of %d hashes acknowledged since the rollback read as absent" % (changes, absent, total)
 
 
-hx.main(scenario)
+main(scenario)

@@ -7,15 +7,15 @@ Its link to the catalog is not limited. CONTROL=1 has --log-retention 128, which
 
 import subprocess
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan(member_flags=["--log-retention", "128" if hx.CONTROL else "2"]).start()
+def scenario():
+    c = Cluster().plan(member_flags=["--log-retention", "128" if CONTROL else "2"], cache=64, patience=90, own_gids=True).start().await_healthy()
     load = [
-        hx.HUSHDEX + "-lab",
+        HUSHDEX + "-lab",
         "providers",
         "--ingest",
         c.workers[0].url,
@@ -33,9 +33,9 @@ def scenario(c):
         "127.0.0.1:%d" % c.take_port(),
     ]
     subprocess.run(load + ["--duration", "1s", "--ingest-rate", "1000"], capture_output=True, timeout=120)
-    hx.say("loaded")
+    say("loaded")
     for i in range(3):
-        c.must_publish("base-%d" % i, hx.cids("base-%d" % i, 300000), timeout=60)
+        c.publish_cids("base-%d" % i, cids("base-%d" % i, 300000), timeout=60)
     node = c.nodes[2]
     stop = time.time() + 100
     node.kill(), node.wipe()
@@ -48,13 +48,13 @@ def scenario(c):
     i = 0
     while time.time() < stop:
         began, i = time.time(), i + 1
-        c.must_publish("more-%d" % i, hx.cids("more-%d" % i, 80000), timeout=60)
+        c.publish_cids("more-%d" % i, cids("more-%d" % i, 80000), timeout=60)
         time.sleep(max(0, began + 1 - time.time()))
     again = node.logged("starting again with an empty store")
-    hx.say(i, "advertisements; /ready:", node.why(), "; status:", c.problems())
+    say(i, "advertisements; /ready:", node.why(), "; status:", c.problems())
     c.nft("flush ruleset\n")
-    hx.say("ready once the load and the limit have ended:", hx.wait("", node.ready, 40, needed=False))
+    say("ready once the load and the limit have ended:", wait("", node.ready, 40, needed=False))
     return again >= 2, "in 100 s of load the node threw its records away %d times" % again
 
 
-hx.main(scenario)
+main(scenario)

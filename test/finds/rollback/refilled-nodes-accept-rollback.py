@@ -12,35 +12,35 @@ CONTROL=1 has one more advertisement follow the refill, so that the marks have a
 import os
 import subprocess
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 MODE = os.environ.get("MODE", "disks")
 REFILLED = int(os.environ.get("REFILLED", "2"))
 
 
-def scenario(c):
-    c.plan(member_flags=["--log-retention", "1"]).start()
+def scenario():
+    c = Cluster().plan(member_flags=["--log-retention", "1"], cache=64, patience=90, own_gids=True).start().await_healthy()
     for i in range(3):  # the log's start is trimmed, as in any cluster that has run for a while
-        c.must_publish("base-%d" % i, hx.cids("base-%d" % i, 300000), provider="base", timeout=60)
-    old = hx.cids("old", 100)
-    c.must_publish("old", old, provider="old")
+        c.publish_cids("base-%d" % i, cids("base-%d" % i, 300000), provider="base", timeout=60)
+    old = cids("old", 100)
+    c.publish_cids("old", old, provider="old")
     time.sleep(2)
     backup = os.path.join(c.root, "backup")
-    c.must("catalog", "backup", backup)
+    c.admin("catalog", "backup", backup)
     for m in c.members:
         m.snapshot(m.dir + ".old")
-    between = hx.cids("between", 100)
+    between = cids("between", 100)
     for i in range(6):
-        c.must_publish("between-%d" % i, between[i::6], provider="between")
+        c.publish_cids("between-%d" % i, between[i::6], provider="between")
     for n in c.nodes[:REFILLED]:
         n.kill(), n.wipe(), n.start()
-        hx.wait("the refill", lambda: n.ready() and c.healthy(), 30)
-    if hx.CONTROL:
-        c.must_publish("more", hx.cids("more", 10), provider="between")
-    hx.say("refilled by a copy of the records:", [n.logged("copying from another") for n in c.nodes])
+        wait("the refill", lambda: n.ready() and c.healthy(), 30)
+    if CONTROL:
+        c.publish_cids("more", cids("more", 10), provider="between")
+    say("refilled by a copy of the records:", [n.logged("copying from another") for n in c.nodes])
     if not all(n.logged("copying from another") for n in c.nodes[:REFILLED]):
-        raise hx.SetupFailed("the nodes refilled from the log")
+        raise SetupFailed("the nodes refilled from the log")
     for p in c.members + c.workers:
         p.kill()
     for m in c.members:
@@ -49,36 +49,36 @@ def scenario(c):
             os.rename(m.dir + ".old", m.dir)
     if MODE == "restore":
         subprocess.run(
-            [hx.HUSHDEX, "catalog", "restore", backup, "--dir", c.members[0].dir, "--keep", os.path.join(c.credentials, "admin", "orders")],
+            [HUSHDEX, "catalog", "restore", backup, "--dir", c.members[0].dir, "--keep", os.path.join(c.credentials, "admin", "orders")],
             check=True,
             capture_output=True,
         )
     time.sleep(3)
     for p in c.members + c.workers:
         p.start()
-    hx.wait("the worker", c.workers[0].ready, 30)
+    wait("the worker", c.workers[0].ready, 30)
     time.sleep(2)
-    hx.say("at first:", [n.why()[:45] for n in c.nodes])
-    c.publish("old", provider="old", flags=["--remove"], timeout=2)
-    later = {"later-%d" % i: hx.cids("later-%d" % i, 100) for i in range(12)}
+    say("at first:", [n.why()[:45] for n in c.nodes])
+    c.publish_cids("old", provider="old", flags=["--remove"], timeout=2, check=False)
+    later = {"later-%d" % i: cids("later-%d" % i, 100) for i in range(12)}
     for name, content in later.items():
-        c.publish(name, content, provider=name, timeout=2)
-    hx.say("after twelve advertisements:", [n.why()[:45] for n in c.nodes])
+        c.publish_cids(name, content, provider=name, timeout=2, check=False)
+    say("after twelve advertisements:", [n.why()[:45] for n in c.nodes])
     if REFILLED == 1 and "contradicts" not in c.nodes[0].why():
-        hx.say("status:", c.problems())
+        say("status:", c.problems())
         for n in c.nodes[1:]:
             n.kill(), n.wipe(), n.start()
-        hx.wait("", c.healthy, 30, needed=False)
+        wait("", c.healthy, 30, needed=False)
     absent = total = 0
     for name, content in later.items():
-        acknowledged = c.publish("", provider=name, timeout=2)
-        got = c.count(content) if acknowledged else None
-        hx.say(name, "acknowledged; (found, absent, failed): %s" % (got,) if acknowledged else "not acknowledged")
+        acknowledged = c.publish_cids("", provider=name, timeout=2, check=False)
+        got = c.tally(content) if acknowledged else None
+        say(name, "acknowledged; (found, absent, failed): %s" % (got,) if acknowledged else "not acknowledged")
         if acknowledged:
             absent, total = absent + got[1], total + 100
-    shown = c.count(old)[0] if c.publish("", provider="old", timeout=2) else 0
-    hx.say("what was acknowledged before the rollback:", c.count(between), {l.get("error") for l in c.find(between)})
-    hx.say("status:", c.problems() or "Healthy")
+    shown = c.tally(old)[0] if c.publish_cids("", provider="old", timeout=2, check=False) else 0
+    say("what was acknowledged before the rollback:", c.tally(between), {l.get("error") for l in c.find(between)})
+    say("status:", c.problems() or "Healthy")
     return absent + shown > 0, "%s: %d of %d hashes acknowledged after the rollback read as absent, and %d of 100 removed ones show" % (
         MODE,
         absent,
@@ -87,4 +87,4 @@ def scenario(c):
     )
 
 
-hx.main(scenario)
+main(scenario)

@@ -7,26 +7,26 @@ MODE=alone: the worker has lost its folder, and no spare returns.
 CONTROL=1: the members keep their folders.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 MODE = os.environ.get("MODE", "worker")
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan().start()
-    c.must_publish("old", cids("old", 20))
-    stale, spares = c.nodes[:2], [c.node().start() for _ in range(2)]
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("old", cids("old", 20))
+    stale, spares = c.nodes[:2], [c.add_node().start() for _ in range(2)]
     wait("the spares", lambda: all(p.ready() for p in spares))
     for m in c.members:
         m.snapshot(m.dir + "-older")
     for p in stale:
         p.stop()
     for p in stale:
-        wait("a replacement", lambda p=p: c.admin("group", "replace", p.name)[0] == 0, 60)
+        wait("a replacement", lambda p=p: c.admin("group", "replace", p.name, check=False).returncode == 0, 60)
     wait("a healthy cluster", c.healthy, 60)
     later = cids("later", 20)
-    c.must_publish("later", later)
+    c.publish_cids("later", later)
     time.sleep(1)
     for p in c.procs:
         p.kill()
@@ -43,7 +43,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         for p in joining:
             p.start()
         time.sleep(8)
-        absent += c.count(later, nodes=stale)[1]
+        absent += c.tally(later, via=stale)[1]
         say("status:", c.status().get("stalled"))
     return absent > 0, "%d lookups of acknowledged content got an empty answer" % absent
 

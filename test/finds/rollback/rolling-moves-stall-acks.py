@@ -6,23 +6,23 @@ Only one node is ever harmed at a time. CONTROL=1 restarts the first two in plac
 """
 
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan().start()
-    c.must_publish("old", hx.cids("old", 50))
+def scenario():
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("old", cids("old", 50))
     for n in c.nodes[:2]:
         n.kill()
-        p = (n if hx.CONTROL else c.add("node", n.name, n.flags)).start()
-        hx.wait("Healthy", lambda: p.ready() and c.healthy(), 60)
+        p = (n if CONTROL else c.add("node", n.flags, name=n.name)).start()
+        wait("Healthy", lambda: p.ready() and c.healthy(), 60)
     c.nodes[2].kill()
     began = time.time()
-    c.must_publish("new", hx.cids("new", 50), timeout=70)
+    c.publish_cids("new", cids("new", 50), timeout=70)
     took = time.time() - began
     return took > 15, "with one node down, an acknowledgement took %.0f s" % took
 
 
-hx.main(scenario)
+main(scenario)

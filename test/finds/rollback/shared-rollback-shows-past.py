@@ -8,24 +8,24 @@ CONTROL=1 rolls back one node only: lookups fail, and none is wrong.
 
 import os
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan(nodes=6).start()
-    old, new = hx.cids("old", 200), hx.cids("new", 200)
-    c.must_publish("filler", hx.cids("filler", 50000), provider="filler")
-    c.must_publish("old", old)
+def scenario():
+    c = Cluster().plan(nodes=6, cache=64, patience=90, own_gids=True).start().await_healthy()
+    old, new = cids("old", 200), cids("new", 200)
+    c.publish_cids("filler", cids("filler", 50000), provider="filler")
+    c.publish_cids("old", old)
     by_name = {n.name: n for n in c.nodes}
     group = [by_name[n["name"]] for n in c.status()["map"]["groups"][0]["nodes"]]
-    back = c.members[:2] + group[: 1 if hx.CONTROL else 2]
+    back = c.members[:2] + group[: 1 if CONTROL else 2]
     time.sleep(1)
     for p in back:
         p.snapshot(p.dir + ".old")
-    c.must_publish("new", new)
-    c.must_publish("old", flags=["--remove"])
+    c.publish_cids("new", new)
+    c.publish_cids("old", flags=["--remove"])
     for p in c.procs:
         p.kill()
     for p in back:
@@ -35,10 +35,10 @@ def scenario(c):
     for p in c.procs:
         p.start()
     time.sleep(15)
-    added, removed = c.count(new), c.count(old)
-    hx.say("(found, absent, failed): added", added, "removed", removed, [n.why()[:30] for n in c.nodes])
-    hx.say("status:", c.problems() or "Healthy")
+    added, removed = c.tally(new), c.tally(old)
+    say("(found, absent, failed): added", added, "removed", removed, [n.why()[:30] for n in c.nodes])
+    say("status:", c.problems() or "Healthy")
     return added[1] + removed[0] > 0, "%d of 200 acknowledged hashes read as absent, and %d of 200 removed ones show" % (added[1], removed[0])
 
 
-hx.main(scenario)
+main(scenario)

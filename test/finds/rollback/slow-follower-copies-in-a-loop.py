@@ -6,16 +6,16 @@ other follower is killed, and the next acknowledgement is timed. CONTROL=1 leave
 """
 
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan(member_flags=["--log-retention", "1"]).start()
+def scenario():
+    c = Cluster().plan(member_flags=["--log-retention", "1"], cache=64, patience=90, own_gids=True).start().await_healthy()
     leader = c.leader()
     slow, other = [m for m in c.members if m is not leader]
-    if not hx.CONTROL:
+    if not CONTROL:
         c.nft(
             "table inet slow { chain out { type filter hook output priority 0;\n"
             + "tcp dport %d meta length > 1000 limit rate over 1 mbytes/second drop\n" % slow.mesh_port
@@ -24,10 +24,10 @@ def scenario(c):
     end, i = time.time() + 100, 0
     while time.time() < end:
         began, i = time.time(), i + 1
-        c.must_publish("more-%d" % i, hx.cids("more-%d" % i, 80000), timeout=60)
+        c.publish_cids("more-%d" % i, cids("more-%d" % i, 80000), timeout=60)
         time.sleep(max(0, began + 1 - time.time()))
     copies = slow.logged('"copying the table"')
-    hx.say(
+    say(
         i,
         "advertisements; copies begun:",
         copies,
@@ -40,7 +40,9 @@ def scenario(c):
     )
     other.kill()
     began = time.time()
-    acknowledged = c.publish("last", hx.cids("last", 100), timeout=5) or hx.wait("", lambda: c.publish("", timeout=5), 60, needed=False)
+    acknowledged = c.publish_cids("last", cids("last", 100), timeout=5, check=False) or wait(
+        "", lambda: c.publish_cids("", timeout=5, check=False), 60, needed=False
+    )
     return copies >= 2, "the follower began %d copies of the table; after the other's death, %s in %.0f s" % (
         copies,
         "acknowledged" if acknowledged else "nothing was acknowledged",
@@ -48,4 +50,4 @@ def scenario(c):
     )
 
 
-hx.main(scenario)
+main(scenario)

@@ -21,7 +21,7 @@ MODE = os.environ.get("MODE", "auto")
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(member_flags=["--replace-after", "10s"] if MODE == "auto" else []).start().healthy()
+    c = Cluster().plan(member_flags=["--replace-after", "10s"] if MODE == "auto" else []).start().await_healthy()
     p, removed, added = Publisher(c, "provider"), hashes("a", 20), hashes("b", 20)
     p.publish("a", removed)
     time.sleep(2)
@@ -33,12 +33,12 @@ def test() -> tuple[bool, str]:
     c.stop(c.members[1:] + lost, signal.SIGKILL)
     for process in c.members[1:] + lost:
         process.wipe()
-    c.start(c.members + c.nodes[:1] + (lost if CONTROL else c.plan_nodes(3)[1:]))
+    c.start(c.members + c.nodes[:1] + (lost if CONTROL else c.add_nodes(3)[1:]))
     wait("a leader", lambda: c.status().get("nodes"))
     time.sleep(4)
     say("status:", *c.status()["problems"])
     for node in lost if MODE == "order" and not CONTROL else []:
-        c.admin("group", "replace", node.name, must=False)
+        c.admin("group", "replace", node.name, check=False)
     until(lambda: "found" in c.count(removed, p, flags=["--timeout", "1s"]), 70, 1)
     until(lambda: not c.status().get("problems"), 15, 1)
     old, new = (c.count(content, p, flags=["--timeout", "1s"]) for content in (removed, added))

@@ -16,29 +16,30 @@ import subprocess
 import sys
 import threading
 import time
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 SEED = int(os.environ.get("SEED", "1"))
 
 
-def scenario(c):
+def scenario():
+    c = Cluster()
     rng = random.Random(SEED)
     disk = os.path.join(c.root, "disk")
     os.mkdir(disk)
     device = subprocess.Popen(
         [sys.executable, os.path.join(os.path.dirname(os.path.abspath(__file__)), "powerfs.py"), disk, str(SEED)], stdout=subprocess.PIPE, text=True
     )
-    c.others.append(device), c.mounts.append(disk)
+    c.children.append(device), c.mounts.append(disk)
     device.stdout.readline()
-    c.plan(member_flags=["--log-retention", "4"])
+    c.plan(member_flags=["--log-retention", "4"], cache=64, patience=90, own_gids=True)
     for p in c.procs:
         p.dir = os.path.join(disk, p.name)
         if os.environ.get("MAKE_DIRS") != "0":
             os.mkdir(p.dir)
     root = os.open(disk, os.O_RDONLY)
     os.fsync(root), os.close(root)
-    c.start()
+    c.start().await_healthy()
     truth, serial, cuts, checked, wrong = {}, [0], 0, 0, 0  # truth: context -> whether it is live; none while undecided
     for who in "abc":
         c.provider_port(who)
@@ -50,12 +51,12 @@ def scenario(c):
             if len(live) > 4 and own.random() < 0.45:
                 name = own.choice(live)
                 del truth[name]
-                if c.publish(name, provider=who, flags=["--remove"], timeout=3):
+                if c.publish_cids(name, provider=who, flags=["--remove"], timeout=3, check=False):
                     truth[name] = False
             else:
                 serial[0] += 1
                 name = "%s-%d" % (who, serial[0])
-                if c.publish(name, hx.cids(name, own.choice([20, 2000, 20000])), provider=who, timeout=3):
+                if c.publish_cids(name, cids(name, own.choice([20, 2000, 20000])), provider=who, timeout=3, check=False):
                     truth[name] = True
 
     end = time.time() + int(os.environ.get("SECONDS_TO_RUN", "120"))
@@ -67,7 +68,7 @@ def scenario(c):
         device.send_signal(signal.SIGUSR1)
         if not select.select([device.stdout], [], [], 30)[0]:
             stop.set()
-            raise hx.SetupFailed("no sync came")
+            raise SetupFailed("no sync came")
         how = device.stdout.readline().strip()
         stop.set()
         for p in c.procs:
@@ -78,19 +79,19 @@ def scenario(c):
         subprocess.run(["umount", disk], check=True)
         device.stdout.readline()
         if len(os.listdir(disk)) < len(c.procs):
-            hx.say("the only folders left:", os.listdir(disk))
+            say("the only folders left:", os.listdir(disk))
         [t.join() for t in threads]
         cuts += 1
         for p in c.procs:
             p.start()
-        if not hx.wait("", lambda: all(n.ready() for n in c.nodes + c.members + c.workers), 45, needed=False):
-            hx.say([(p.name, p.running(), p.why()[:80], p.tail(2)) for p in c.procs])
+        if not wait("", lambda: all(n.ready() for n in c.nodes + c.members + c.workers), 45, needed=False):
+            say([(p.name, p.running(), p.why()[:80], p.tail(2)) for p in c.procs])
             return True, "no recovery after cut %d (%s)" % (cuts, how)
         for live in (True, False):
-            sample = [x for name, v in truth.items() if v == live for x in hx.cids(name, 20)]
-            got = c.count(sample) if sample else (0, 0, 0)
+            sample = [x for name, v in truth.items() if v == live for x in cids(name, 20)]
+            got = c.tally(sample) if sample else (0, 0, 0)
             checked, wrong = checked + len(sample), wrong + got[1 if live else 0] + got[2]
-        hx.say(how, "; checked", checked, "wrong", wrong)
+        say(how, "; checked", checked, "wrong", wrong)
         if wrong:
             break
     mended = {t: sum(p.logged(t) for p in c.procs) for t in ("cut a damaged end", "starting again", "damaged", "level=ERROR")}
@@ -99,4 +100,4 @@ def scenario(c):
     return wrong > 0, "%d cuts, %d answers, %d wrong or failed; logged: %s" % (cuts, checked, wrong, mended)
 
 
-hx.main(scenario)
+main(scenario)

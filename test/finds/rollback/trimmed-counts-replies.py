@@ -6,32 +6,32 @@ memory, since both followers were restarted. The leader's large packets to it ar
 CONTROL=1 leaves the link alone: the node is fed, and keeps its store.
 """
 
-import hx
+from rig import *
 
-hx.private_namespaces()
+private_namespaces()
 
 
-def scenario(c):
-    c.plan(member_flags=["--log-retention", "1"]).start()
-    content, node = hx.cids("content", 20000), c.nodes[2]
-    c.must_publish("content", content)
+def scenario():
+    c = Cluster().plan(member_flags=["--log-retention", "1"], cache=64, patience=90, own_gids=True).start().await_healthy()
+    content, node = cids("content", 20000), c.nodes[2]
+    c.publish_cids("content", content)
     node.stop()
     for i in range(4):
-        c.must_publish("more-%d" % i, hx.cids("more-%d" % i, 30000))
+        c.publish_cids("more-%d" % i, cids("more-%d" % i, 30000))
     leader = c.leader()
     for m in c.members:
         if m is not leader:
             m.stop(), m.start()
-            hx.wait("the member", m.ready, 30)
-    if not hx.CONTROL:
+            wait("the member", m.ready, 30)
+    if not CONTROL:
         c.nft(
             "table inet slow { chain out { type filter hook output priority 0;\n"
             "tcp sport %d meta length > 8000 limit rate over 1 mbytes/second drop\n}\n}\n" % leader.mesh_port
         )
     node.start()
-    hx.wait("the node", node.ready, 60)
+    wait("the node", node.ready, 60)
     wiped = node.logged("starting again with an empty store")
-    return wiped > 0, "the node deleted its store %d times; (found, absent, failed) = %s" % (wiped, c.count(content[:200]))
+    return wiped > 0, "the node deleted its store %d times; (found, absent, failed) = %s" % (wiped, c.tally(content[:200]))
 
 
-hx.main(scenario)
+main(scenario)

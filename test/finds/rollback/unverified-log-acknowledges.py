@@ -6,25 +6,25 @@ A provider publishes, and goes away. The operator then finds the newer disks, an
 CONTROL=1: the provider publishes only after that.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan().start()
-    c.must_publish("old", cids("old", 20))
-    stale, spares = c.nodes[:2], [c.node().start() for _ in range(2)]
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(cache=64, patience=90, own_gids=True).start().await_healthy()
+    c.publish_cids("old", cids("old", 20))
+    stale, spares = c.nodes[:2], [c.add_node().start() for _ in range(2)]
     wait("the spares", lambda: all(p.ready() for p in spares))
     for m in c.members:
         m.snapshot(m.dir + "-older")
     for p in stale:
         p.stop()
     for p in stale:
-        wait("a replacement", lambda p=p: c.admin("group", "replace", p.name)[0] == 0)
+        wait("a replacement", lambda p=p: c.admin("group", "replace", p.name, check=False).returncode == 0)
     wait("a healthy cluster", c.healthy)
 
-    def restart(folders: list[str], nodes: list[Proc]) -> None:
+    def restart(folders: list[str], nodes: list[Process]) -> None:
         for p in c.procs:
             p.kill()
         for m, folder in zip(c.members, folders):
@@ -33,18 +33,18 @@ def scenario(c: Cluster) -> tuple[bool, str]:
             p.start()
 
     newer, content = [m.dir for m in c.members], cids("meanwhile", 20)
-    publish = lambda: c.publish("meanwhile", content, provider="other", timeout=10)
+    publish = lambda: c.publish_cids("meanwhile", content, provider="other", timeout=10, check=False)
     c.workers[0].kill()
     c.workers[0].wipe()
     restart([folder + "-older" for folder in newer], stale)
     wait("the wait for the third node", lambda: "missing nodes" in c.status().get("stalled", ""))
     acknowledged = not CONTROL and publish()
     restart(newer, c.nodes[2:])
-    wait("lookups", lambda: c.count(cids("old", 20), nodes=c.nodes[2:])[0] == 20)
+    wait("lookups", lambda: c.tally(cids("old", 20), via=c.nodes[2:])[0] == 20)
     if not acknowledged:
         wait("the acknowledgement", publish, 90)
     time.sleep(5)
-    found, absent, failed = c.count(content, nodes=c.nodes[2:])
+    found, absent, failed = c.tally(content, via=c.nodes[2:])
     return found < 20, "acknowledged %s the wait; %d found, %d absent and %d failed" % ("during" if acknowledged else "after", found, absent, failed)
 
 

@@ -20,21 +20,21 @@ READS = "pread64,openat,newfstatat,getdents64"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(member_flags=["--replace-after", "%ds" % REPLACE_AFTER])
+    c = Cluster().plan(member_flags=["--replace-after", "%ds" % REPLACE_AFTER])
     victim = c.nodes[0]
     os.mkdir(victim.dir), os.mkdir(c.path("platter"))
-    c.others.append(disk := subprocess.Popen(["bindfs", "-f", c.path("platter"), victim.dir]))
+    c.children.append(disk := subprocess.Popen(["bindfs", "-f", c.path("platter"), victim.dir]))
     wait("the mount", lambda: os.path.ismount(victim.dir))
     try:
-        c.start().healthy()
-        spare, p = c.add_spares(1)[0], Publisher(c, "provider")
+        c.start().await_healthy()
+        spare, p = c.start_spares(1)[0], Publisher(c, "provider")
         p.publish("content", hashes("content", 20000))
         time.sleep(6)  # The nodes flush.
         calls = WRITES if CONTROL else WRITES + "," + READS
         if MODE == "hung" and not CONTROL:
             disk.send_signal(signal.SIGSTOP)
         else:
-            c.others.insert(
+            c.children.insert(
                 0,
                 subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=" + calls, "-e", "inject=%s:error=EIO" % calls, "-p", str(disk.pid)]),
             )

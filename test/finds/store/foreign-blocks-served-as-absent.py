@@ -9,7 +9,7 @@ CONTROL=1 overwrites the file with random bytes instead, which is wholly repaire
 """
 
 import glob
-from hx import *
+from kit import *
 
 
 def blocks(data):
@@ -33,20 +33,20 @@ def read(path):
         return f.read()
 
 
-def test(c):
-    c.up()
-    until(lambda: all(c.metric(n, "hushdex_node_group") for n in c.nodes), 10)
-    group = {n: c.metric(n, "hushdex_node_group") for n in c.nodes}
-    v = c.nodes[0]
-    other = next(n for n in c.nodes if group[n] != group[v])
+def test():
+    c = planned(nodes=6, cache=1).start().await_ready()
+    until(lambda: all(node.metric("hushdex_node_group") for node in c.nodes), 10)
+    group = {n: c[n].metric("hushdex_node_group") for n in c.named("node")}
+    v = c.named("node")[0]
+    other = next(n for n in c.named("node") if group[n] != group[v])
     by_key = {}
     for attempt in range(6):
-        content = hashes("c%d" % attempt, 40000 if attempt else 600000)
-        c.must_publish("p", "c", content)
+        content = hex_hashes("c%d" % attempt, 40000 if attempt else 600000)
+        publish_as(c, "p", "c", content)
         by_key.update((hashlib.sha256(b"CR_DOUBLEHASH".ljust(64, b"\0") + bytes.fromhex(h)).digest()[:12], h) for h in content)
         time.sleep(9)  # the nodes flush and merge
-        for path in sorted(glob.glob(c.dir(v) + "/data/store/*.hx")):
-            twin = path.replace(c.dir(v), c.dir(other))
+        for path in sorted(glob.glob(c.path(v) + "/data/store/*.hx")):
+            twin = path.replace(c.path(v), c.path(other))
             if os.path.exists(twin) and os.path.getsize(path) > 1 << 21:
                 own, foreign = read(path), read(twin)
                 common = blocks(own).items() & blocks(foreign).items()
@@ -63,19 +63,19 @@ def test(c):
     with open(path, "r+b") as f:
         f.write(os.urandom(len(foreign)) if CONTROL else foreign)
         os.fsync(f.fileno())
-    at_victim = lambda content: c.check(content, [v], "--only-given-urls")
+    at_victim = lambda content: c.reasons(content, via=[c[v]], flags=["--only-given-urls"])
     first = at_victim(victims + others)  # which also meets the damage
     say("at once, at that node:", dict(first))
     time.sleep(20)
     late = at_victim(victims)
-    say("20 s later, at that node:", dict(late), " corruptions:", c.metric(v, "hushdex_node_corruptions_total"), " ready:", c.ready(v))
-    say([line.split("msg=")[1][:90] for line in c.log(v).splitlines() if "corrupt" in line or "dropped" in line][:8])
-    default = c.check(victims * 3)
-    say("by a default client with every URL:", dict(default), c.admin("status")[1].splitlines()[0][:60])
-    c.stop(v, signal.SIGTERM)
-    say("inspect exits with", subprocess.run([HUSHDEX, "inspect", c.dir(v) + "/data/store"], capture_output=True).returncode)
-    c.start(v)
-    until(lambda: c.ready(v), 20)
+    say("20 s later, at that node:", dict(late), " corruptions:", c[v].metric("hushdex_node_corruptions_total"), " ready:", c[v].ready())
+    say([line.split("msg=")[1][:90] for line in c[v].read_log().splitlines() if "corrupt" in line or "dropped" in line][:8])
+    default = c.reasons(victims * 3)
+    say("by a default client with every URL:", dict(default), c.admin("status", check=False).text.splitlines()[0][:60])
+    c[v].stop(None)
+    say("inspect exits with", subprocess.run([HUSHDEX, "inspect", c.path(v) + "/data/store"], capture_output=True).returncode)
+    c[v].start()
+    until(lambda: c[v].ready(), 20)
     again = at_victim(victims)
     return first["nobody"] + late["nobody"] + again[
         "nobody"
@@ -87,4 +87,4 @@ def test(c):
     )
 
 
-main(test, nodes=6, cache=1)
+main(test)

@@ -8,35 +8,36 @@ Needs root. Takes about 80 s.
 """
 
 from concurrent.futures import ThreadPoolExecutor
-from hx import *
+from kit import *
 
 private_namespaces()
 
 
-def test(c):
-    c.disk("ingest-2", 128)
-    c.up()
+def test():
+    c = planned(workers=2)
+    c.loop_disk(c["ingest-2"], 128)
+    c.start().await_ready()
     time.sleep(2)
     providers = ["p%d" % i for i in range(12)]
 
     def publish_all(context):
         with ThreadPoolExecutor(len(providers)) as pool:
-            return list(pool.map(lambda p: c.publish(p, context, hashes(p + context, 1000), timeout=70), providers))
+            return list(pool.map(lambda p: publish_as(c, p, context, hex_hashes(p + context, 1000), timeout=70, check=False), providers))
 
     if not all(publish_all("before")):
         raise SetupFailed("publish failed")
     if CONTROL:
-        c.procs["ingest-2"].send_signal(signal.SIGSTOP)
+        c["ingest-2"].signal(signal.SIGSTOP)
     else:
-        sh("fsfreeze", "-f", c.dir("ingest-2"))
+        sh("fsfreeze", "-f", c.path("ingest-2"))
     began = time.time()
     stuck = publish_all("after").count(False)
     took = time.time() - began
-    code, text = c.admin("status")
-    say("/ready of ingest-2:", c.get("ingest-2", "/ready")[0], " status exits with %d:" % code, text.splitlines()[0])
+    code, text = c.admin("status", check=False).outcome
+    say("/ready of ingest-2:", c["ingest-2"].get("/ready", 2)[0], " status exits with %d:" % code, text.splitlines()[0])
     if not CONTROL:
-        sh("fsfreeze", "-u", c.dir("ingest-2"))
+        sh("fsfreeze", "-u", c.path("ingest-2"))
     return stuck > 0, "%d of %d publishers had no acknowledgement after %d s" % (stuck, len(providers), took)
 
 
-main(test, workers=2)
+main(test)

@@ -10,50 +10,51 @@ TRICKLE=1: 8 MiB are left; after 2 minutes a provider changes its address, and n
 CONTROL=1: the same with disks that have room. Needs root, for loop devices.
 """
 
-from hx import *
+from kit import *
 
 private_namespaces()
 TRICKLE = os.environ.get("TRICKLE") == "1"
 
 
 def leave_free(c, mib):
-    for n in c.nodes:
-        with open(c.dir(n) + "/other-data", "wb") as f:
-            os.posix_fallocate(f.fileno(), 0, 1 if CONTROL else shutil.disk_usage(c.dir(n)).free - (mib << 20))
+    for n in c.named("node"):
+        with open(c.path(n) + "/other-data", "wb") as f:
+            os.posix_fallocate(f.fileno(), 0, 1 if CONTROL else shutil.disk_usage(c.path(n)).free - (mib << 20))
 
 
-def test(c):
-    for n in c.nodes:
-        c.disk(n, 256)
-    c.up()
-    c.must_publish("old", "old", hashes("old", 400000))
-    old = hashes("old", 400000, 0, 4000)
+def test():
+    c = planned()
+    for node in c.nodes:
+        c.loop_disk(node, 256)
+    c.start().await_ready()
+    publish_as(c, "old", "old", hex_hashes("old", 400000))
+    old = hex_hashes("old", 400000, 0, 4000)
     time.sleep(6)  # the nodes flush
     if TRICKLE:
         leave_free(c, 8)
-        c.must_publish("new", "c0", hashes("c0", 200000))
-        new = hashes("c0", 200000, 0, 2000)
+        publish_as(c, "new", "c0", hex_hashes("c0", 200000))
+        new = hex_hashes("c0", 200000, 0, 2000)
         time.sleep(122)
-        say("before the change of address:", dict(c.check(old)))
-        c.must_publish("old", None, None, "--addr", "/dns4/moved.example/tcp/4001")
+        say("before the change of address:", dict(c.reasons(old)))
+        publish_as(c, "old", None, None, "--addr", "/dns4/moved.example/tcp/4001")
         acknowledged, wait = time.time(), 0
     else:
         leave_free(c, 58)
         for i in range(11):
-            if not c.publish("new", "c%d" % i, hashes("c%d" % i, 200000), timeout=10):
+            if not publish_as(c, "new", "c%d" % i, hex_hashes("c%d" % i, 200000), timeout=10, check=False):
                 break
-            acknowledged, new, wait = time.time(), hashes("c%d" % i, 200000, 0, 2000), 61
-        say("free MiB:", [shutil.disk_usage(c.dir(n)).free >> 20 for n in c.nodes])
-    if c.metric(c.nodes[0], "hushdex_node_positions_behind"):
+            acknowledged, new, wait = time.time(), hex_hashes("c%d" % i, 200000, 0, 2000), 61
+        say("free MiB:", [shutil.disk_usage(c.path(n)).free >> 20 for n in c.named("node")])
+    if c[c.named("node")[0]].metric("hushdex_node_positions_behind"):
         time.sleep(max(0, acknowledged + wait - time.time()))
     age = time.time() - acknowledged
-    a, b = c.check(old, None, "--timeout", "3s"), c.check(new, None, "--timeout", "3s")
+    a, b = c.reasons(old, flags=["--timeout", "3s"]), c.reasons(new, flags=["--timeout", "3s"])
     say("old content:", dict(a), " last acknowledged content:", dict(b))
-    say("/ready:", [c.get(n, "/ready")[0] for n in c.nodes], " positions behind:", [c.metric(n, "hushdex_node_positions_behind") for n in c.nodes])
-    for n in c.nodes:
-        os.remove(c.dir(n) + "/other-data")
+    say("/ready:", [node.get("/ready", 2)[0] for node in c.nodes], " positions behind:", [node.metric("hushdex_node_positions_behind") for node in c.nodes])
+    for n in c.named("node"):
+        os.remove(c.path(n) + "/other-data")
     time.sleep(4)
-    say("with space freed:", dict(c.check(old + new)))
+    say("with space freed:", dict(c.reasons(old + new)))
     return a["found"] + b["found"] < 200, "%d s after the last acknowledgement, %d of 100 lookups of old content and %d of 100 of new content succeed" % (
         age,
         a["found"],

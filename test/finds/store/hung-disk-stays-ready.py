@@ -10,13 +10,14 @@ Needs root, SRC, haproxy and bindfs (the device is a loop device on a FUSE file,
 
 import re
 from concurrent.futures import ThreadPoolExecutor
-from hx import *
+from kit import *
 
 private_namespaces()
 
 
-def test(c):
-    v, back, mnt = "node-1", c.dir("backing"), c.dir("fuse")
+def test():
+    c = planned(cache=1)
+    v, back, mnt = "node-1", c.path("backing"), c.path("fuse")
     os.makedirs(back), os.makedirs(mnt)
     with open(back + "/image", "wb") as f:
         f.truncate(256 << 20)
@@ -24,38 +25,37 @@ def test(c):
     fuse = subprocess.Popen(["bindfs", "-f", "--multithreaded", "-o", "direct_io", back, mnt])
     try:
         until(lambda: os.path.exists(mnt + "/image"), 5)
-        sh("mount", "-o", "loop", mnt + "/image", c.dir(v))
+        sh("mount", "-o", "loop", mnt + "/image", c.path(v))
         return run(c, v, fuse)
     finally:
         fuse.send_signal(signal.SIGCONT)
-        if v in c.procs:
-            c.stop(v)
-        sh("umount", c.dir(v), check=False), sh("umount", "-l", mnt, check=False)
+        c[v].kill()
+        sh("umount", c.path(v), check=False), sh("umount", "-l", mnt, check=False)
         fuse.kill(), fuse.wait()
 
 
 def run(c, v, fuse):
-    for n in c.nodes:
-        c.argv[n] += ["--trusted-proxy", "127.0.0.1"]
-    c.up()
-    c.port["balancer"] = PORT + 30
+    for node in c.nodes:
+        node.flags += ["--trusted-proxy", "127.0.0.1"]
+    c.start().await_ready()
+    balancer = Process(c, "balancer", "balancer", c.path("balancer"), PORT + 30)
     with open(os.path.join(os.environ["SRC"], "deploy", "haproxy.cfg")) as f:
         config = re.sub(r"(?m)^ *(server |default-server ssl).*\n", "", f.read())
-    config = re.sub(r"bind .*", "bind 127.0.0.1:%d" % c.port["balancer"], config)
-    with open(c.dir("haproxy.cfg"), "w") as f:
-        f.write(config + "".join("    server %s 127.0.0.1:%d check\n" % (n, c.port[n]) for n in c.nodes))
-    c.extra.append(subprocess.Popen(["haproxy", "-db", "-f", c.dir("haproxy.cfg")], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    c.must_publish("p", "c", hashes("c", 400000))
+    config = re.sub(r"bind .*", "bind 127.0.0.1:%d" % balancer.port, config)
+    with open(c.path("haproxy.cfg"), "w") as f:
+        f.write(config + "".join("    server %s 127.0.0.1:%d check\n" % (n, c[n].port) for n in c.named("node")))
+    c.children.append(subprocess.Popen(["haproxy", "-db", "-f", c.path("haproxy.cfg")], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    publish_as(c, "p", "c", hex_hashes("c", 400000))
     time.sleep(6)  # the nodes flush
 
     def readers(first):  # six runs of `hushdex find` at once, each with a connection of its own and 1,000 hashes
         with ThreadPoolExecutor(6) as pool:
-            lists = [hashes("c", first + 1000 * i + 1000, first + 1000 * i) for i in range(6)]
-            return list(pool.map(lambda content: c.check(content, ["balancer"]), lists))
+            lists = [hex_hashes("c", first + 1000 * i + 1000, first + 1000 * i) for i in range(6)]
+            return list(pool.map(lambda content: c.reasons(content, via=[balancer]), lists))
 
     if any(got["found"] != 1000 for got in readers(0)):
         raise SetupFailed("lookups fail without a fault")
-    (c.procs[v] if CONTROL else fuse).send_signal(signal.SIGSTOP)
+    (c[v].child if CONTROL else fuse).send_signal(signal.SIGSTOP)
     began, first, runs = time.time(), 6000, []
     while time.time() < began + 40:
         at, got = time.time() - began, readers(first % 390000)
@@ -69,12 +69,12 @@ def run(c, v, fuse):
         dict(late),
         " runs with a failure: %d of %d" % (sum(got["found"] < 1000 for got in runs), len(runs)),
         " /ready of node-1:",
-        c.get(v, "/ready")[0],
+        c[v].get("/ready", 2)[0],
     )
-    code, text = c.admin("status")
+    code, text = c.admin("status", check=False).outcome
     say("status exits with %d:" % code, [line[:150] for line in text.splitlines() if re.match("Healthy|Problem|.*node-1", line)])
     failed = sum(late.values()) - late["found"]
-    unseen = c.ready(v) and not any("node-1" in line and "slow" in line for line in text.splitlines())
+    unseen = c[v].ready() and not any("node-1" in line and "slow" in line for line in text.splitlines())
     return failed > 0 or unseen, "node-1 is %s; %d of %d lookups through the balancer failed" % (
         "ready, and status does not name it" if unseen else "named or not ready",
         failed,
@@ -82,4 +82,4 @@ def run(c, v, fuse):
     )
 
 
-main(test, cache=1)
+main(test)

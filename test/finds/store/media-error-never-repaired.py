@@ -7,15 +7,16 @@ the file again, counts no corruption, and all its merges stop. CONTROL=1 gives E
 """
 
 import glob
-from hx import *
+from kit import *
 
 
-def test(c):
+def test():
+    c = planned(cache=1)
     v = "node-1"
-    c.up()
-    c.must_publish("p", "c", hashes("c", 200000))
+    c.start().await_ready()
+    publish_as(c, "p", "c", hex_hashes("c", 200000))
     time.sleep(8)  # the nodes flush
-    files = lambda n: glob.glob(c.dir(n) + "/data/store/*.hx")
+    files = lambda n: glob.glob(c.path(n) + "/data/store/*.hx")
     bad = max(files(v), key=os.path.getsize)
     tracer = subprocess.Popen(
         [
@@ -31,29 +32,29 @@ def test(c):
             "-e",
             "inject=preadv:error=" + ("EIO" if CONTROL else "ENODATA"),
             "-p",
-            str(c.procs[v].pid),
+            str(c[v].pid),
         ]
     )
-    c.extra.append(tracer)
+    c.children.append(tracer)
     time.sleep(1)
     if tracer.poll() is not None:
         raise SetupFailed("strace cannot attach")
     for i in range(8):
-        c.must_publish("p", "d%d" % i, hashes("d%d" % i, 30000))
+        publish_as(c, "p", "d%d" % i, hex_hashes("d%d" % i, 30000))
         time.sleep(5)
-    mended = until(lambda: not os.path.exists(bad) and c.ready(v), 25)
+    mended = until(lambda: not os.path.exists(bad) and c[v].ready(), 25)
     say(
         "store files:",
-        {n: len(files(n)) for n in c.nodes},
+        {n: len(files(n)) for n in c.named("node")},
         " corruptions:",
-        c.metric(v, "hushdex_node_corruptions_total"),
+        c[v].metric("hushdex_node_corruptions_total"),
         " disk_failing:",
-        c.metric(v, "hushdex_node_disk_failing"),
+        c[v].metric("hushdex_node_disk_failing"),
         " /ready:",
-        c.get(v, "/ready")[0],
+        c[v].get("/ready", 2)[0],
     )
-    say(c.admin("status")[1].splitlines()[0])
+    say(c.admin("status", check=False).text.splitlines()[0])
     return not mended, "the unreadable file was replaced" if mended else "after 65 s the unreadable file is still in use"
 
 
-main(test, cache=1)
+main(test)

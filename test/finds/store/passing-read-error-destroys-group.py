@@ -8,49 +8,49 @@ again and without asking whether any peer can supply them. Afterwards lookups fa
 CONTROL=1 fails the reads of two nodes only, which then copy from the third. Needs strace.
 """
 
-from hx import *
+from kit import *
 
 
-def test(c):
-    c.up()
+def test():
+    c = planned(cache=2, catalog_flags=["--log-retention", "32"]).start().await_ready()
     for i in range(5):
-        c.must_publish("p", "c%d" % i, hashes("c%d" % i, 200000))
-    content = hashes("c0", 200000, 0, 2000)
+        publish_as(c, "p", "c%d" % i, hex_hashes("c%d" % i, 200000))
+    content = hex_hashes("c0", 200000, 0, 2000)
     time.sleep(6)  # the nodes flush
-    if c.check(content)["found"] != 100:
+    if c.reasons(content)["found"] != 100:
         raise SetupFailed("the content was not found")
-    size = lambda: [int(sh("du", "-sk", c.dir(n) + "/data/store").split()[0]) for n in c.nodes]
+    size = lambda: [int(sh("du", "-sk", c.path(n) + "/data/store").split()[0]) for n in c.named("node")]
     say("KiB in each store:", size())
     tracers = [
         subprocess.Popen(
-            ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=preadv,io_submit", "-e", "inject=preadv,io_submit:error=EIO", "-p", str(c.procs[n].pid)]
+            ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=preadv,io_submit", "-e", "inject=preadv,io_submit:error=EIO", "-p", str(c[n].pid)]
         )
-        for n in c.nodes[: 2 if CONTROL else 3]
+        for n in c.named("node")[: 2 if CONTROL else 3]
     ]
-    c.extra += tracers
+    c.children += tracers
     time.sleep(1)
     if any(t.poll() is not None for t in tracers):
         raise SetupFailed("strace cannot attach")
     end = time.time() + 9
     while time.time() < end:
-        c.check(content, None, "--timeout", "1s")
+        c.reasons(content, flags=["--timeout", "1s"])
     for t in tracers:
         t.terminate()
         t.wait()
     say("the disks work again; KiB in each store:", size())
-    good = lambda: c.check(content, None, "--timeout", "2s")["found"] == 100 and all(map(c.ready, c.nodes))
+    good = lambda: c.reasons(content, flags=["--timeout", "2s"])["found"] == 100 and all(node.ready() for node in c.nodes)
     if not until(good, 60, 2):
         say("restarting the nodes")
-        for n in c.nodes:
-            c.stop(n, signal.SIGTERM)
-            c.start(n)
+        for node in c.nodes:
+            node.stop(None)
+            node.start()
         until(good, 20, 2)
-    got, acknowledged = c.check(content, None, "--timeout", "2s"), c.publish("q", "later", hashes("later", 10), timeout=8)
-    say("KiB in each store:", size(), [c.get(n, "/ready")[1].strip() for n in c.nodes])
+    got, acknowledged = c.reasons(content, flags=["--timeout", "2s"]), publish_as(c, "q", "later", hex_hashes("later", 10), timeout=8, check=False)
+    say("KiB in each store:", size(), [node.get("/ready", 2)[1].strip() for node in c.nodes])
     return got["found"] < 100 or not acknowledged, "lookups of acknowledged content: %s; a new advertisement is %sacknowledged" % (
         dict(got),
         "" if acknowledged else "not ",
     )
 
 
-main(test, cache=2, catalog_flags=["--log-retention", "32"])
+main(test)

@@ -14,7 +14,7 @@ import errno
 import struct
 from typing import Any
 
-from hx import *
+from kit import *
 
 SIZE, FULL = 256 << 20, errno.ENOSPC if CONTROL else errno.EDQUOT
 
@@ -47,41 +47,41 @@ def serve_disk() -> None:
     exec(loop, fs)
 
 
-def test(c: Cluster) -> tuple[bool, str]:
-    for m in c.members:
-        c.argv[m][c.argv[m].index("--nodes") + 1] = "3"
-    group, spares = c.nodes[:3], {n: c.argv.pop(n) for n in c.nodes[3:]}
+def test() -> tuple[bool, str]:
+    c = planned(nodes=6)
+    for member in c.members:
+        member.flags[member.flags.index("--nodes") + 1] = "3"
+    group, spares = c.named("node")[:3], c.nodes[3:]
     for n in group:
-        c.extra.append(subprocess.Popen([sys.executable, "-B", __file__, c.dir(n), "1"], stdout=subprocess.PIPE))
-        c.mounts.append(c.dir(n))
-        c.extra[-1].stdout.readline()
-    c.up()
-    c.argv.update(spares)
-    for n in spares:
-        c.start(n)
-    c.must_publish("p", "first", hashes("first", 1000))
+        c.children.append(subprocess.Popen([sys.executable, "-B", __file__, c.path(n), "1"], stdout=subprocess.PIPE))
+        c.mounts.append(c.path(n))
+        c.children[-1].stdout.readline()
+    first = [p for p in c.procs if p not in spares]
+    c.start(first).await_ready(first)
+    c.start(spares)
+    publish_as(c, "p", "first", hex_hashes("first", 1000))
     # Other files grow by steps, so that the nodes make their reserves, and then take all that is left.
     for i, free in enumerate((100 << 20, 0)):
         for n in group:
-            sh("fallocate", "-l", str(shutil.disk_usage(c.dir(n)).free - free), c.dir(n) + "/other-data-%d" % i)
+            sh("fallocate", "-l", str(shutil.disk_usage(c.path(n)).free - free), c.path(n) + "/other-data-%d" % i)
         time.sleep(6)
-    if c.publish("p", "second", hashes("second", 50000), timeout=8):
+    if publish_as(c, "p", "second", hex_hashes("second", 50000), timeout=8, check=False):
         raise SetupFailed("the disks did not fill")
 
     def problems() -> list[str]:
-        return [line.replace(c.root, "")[:250] for line in c.admin("status")[1].splitlines() if line.startswith("Problem")]
+        return [line.replace(c.root, "")[:250] for line in c.admin("status", check=False).text.splitlines() if line.startswith("Problem")]
 
     say(*problems())
-    code, said = c.admin("group", "replace", group[0])
+    code, said = c.admin("group", "replace", group[0], check=False).outcome
     if code:
         return True, "status says to replace the node, and `group replace` says: " + said
     time.sleep(10)
     # It is refused until the first has taken effect.
-    say("the second order is accepted:", until(lambda: c.admin("group", "replace", group[1])[0] == 0, 20, 1))
-    acknowledged = c.publish("q", "later", hashes("later", 100), timeout=40)
-    denied = c.admin("content", "deny", mh("first", 0), "--wait", "10s")[0] == 0
+    say("the second order is accepted:", until(lambda: c.admin("group", "replace", group[1], check=False).returncode == 0, 20, 1))
+    acknowledged = publish_as(c, "q", "later", hex_hashes("later", 100), timeout=40, check=False)
+    denied = c.admin("content", "deny", hex_hash("first", 0), "--wait", "10s", check=False).returncode == 0
     say(*problems())
-    got = dict(c.check(hashes("first", 101, 1), group, "--timeout", "3s"))
+    got = dict(c.reasons(hex_hashes("first", 101, 1), via=[c[name] for name in group], flags=["--timeout", "3s"]))
     return not (acknowledged and denied), "a minute after the order, an addition is acknowledged: %s; a takedown succeeds: %s; lookups of old content: %s" % (
         acknowledged,
         denied,
@@ -93,4 +93,4 @@ if len(sys.argv) > 1:
     serve_disk()
 else:
     private_namespaces()
-    main(test, nodes=6)
+    main(test)

@@ -8,27 +8,28 @@ CONTROL=1 stops the ingestion when the bit is changed. Takes about 5 minutes.
 """
 
 import threading
-from hx import *
+from kit import *
 
 
-def test(c):
+def test():
+    c = planned()
     v = "node-1"
-    c.up()
-    c.must_publish("p", "c", hashes("c", 100))  # too many for a small context
+    c.start().await_ready()
+    publish_as(c, "p", "c", hex_hashes("c", 100))  # too many for a small context
     time.sleep(6)  # the first flush writes the records to file 1
-    records = c.dir(v) + "/data/store/00000001.hx"
-    c.must_publish("p", "c", hashes("load", 3000000), timeout=120)
+    records = c.path(v) + "/data/store/00000001.hx"
+    publish_as(c, "p", "c", hex_hashes("load", 3000000), timeout=120)
     stop = threading.Event()
 
     def ingest():
         for i in range(1000):
-            c.publish("p", "c", hashes("c%d" % i, 30000))
+            publish_as(c, "p", "c", hex_hashes("c%d" % i, 30000), check=False)
             if stop.wait(4.6):
                 return
 
     thread = threading.Thread(target=ingest, daemon=True)
     thread.start()
-    m = lambda name: c.metric(v, "hushdex_node_" + name)
+    m = lambda name: c[v].metric("hushdex_node_" + name)
     time.sleep(25)  # past the quick start of a pass
     if CONTROL:
         stop.set()

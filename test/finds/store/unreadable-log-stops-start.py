@@ -9,25 +9,26 @@ ROLE=node or ROLE=catalog tries only one. Needs root and btrfs-progs.
 
 import glob
 import mmap
-from hx import *
+from kit import *
 
 private_namespaces()
 VICTIMS = [n for n in ("node-1", "catalog-3") if n.startswith(os.environ.get("ROLE", ""))]
 
 
-def test(c):
+def test():
+    c = planned()
     mkfs = ("mkfs.ext4", "-q") if CONTROL else ("mkfs.btrfs", "-q")
-    images = {n: c.disk(n, 300, mkfs) for n in VICTIMS}
-    c.up()
+    images = {n: c.loop_disk(c[n], 300, mkfs) for n in VICTIMS}
+    c.start().await_ready()
     stuck = []
     for n in VICTIMS:
-        c.must_publish("p", n, hashes(n, 5000))
-        c.stop(n)
-        segment = max(glob.glob(c.dir(n) + "/**/*.wal", recursive=True), key=os.path.getsize)
+        publish_as(c, "p", n, hex_hashes(n, 5000))
+        c[n].kill()
+        segment = max(glob.glob(c.path(n) + "/**/*.wal", recursive=True), key=os.path.getsize)
         with open(segment, "rb") as f:
             f.seek(os.path.getsize(segment) // 2 // 4096 * 4096)
             sample = f.read(256)
-        sh("umount", c.dir(n))
+        sh("umount", c.path(n))
         with open(images[n], "r+b") as f, mmap.mmap(f.fileno(), 0) as m:
             at = m.find(sample)
             if at < 0:
@@ -35,16 +36,16 @@ def test(c):
             while at >= 0:
                 m[at + 100] ^= 1
                 at = m.find(sample, at + 1)
-        sh("mount", "-o", "loop", images[n], c.dir(n))
+        sh("mount", "-o", "loop", images[n], c.path(n))
         exits = 0
         for _ in range(3):
-            c.start(n)
-            until(lambda: c.ready(n) or not c.alive(n), 30)
-            if c.alive(n):
+            c[n].start()
+            until(lambda: c[n].ready() or not c[n].running(), 30)
+            if c[n].running():
                 break
             exits += 1
-        say(n, "exited %d times," % exits, "ready" if c.ready(n) else "not ready:", c.log(n).splitlines()[-1][-200:])
-        if not c.ready(n):
+        say(n, "exited %d times," % exits, "ready" if c[n].ready() else "not ready:", c[n].read_log().splitlines()[-1][-200:])
+        if not c[n].ready():
             stuck.append(n)
     return bool(stuck), "%s cannot start" % " and ".join(stuck) if stuck else "each process mended its log"
 

@@ -14,20 +14,20 @@ def nft(rules):
 
 
 def test():
-    c = Cluster()
+    c = Cluster().plan()
     own = os.getgid()
     for i, p in enumerate(c.procs):
         p.group = GROUP + i
         os.setgid(p.group)
         p.start()
     os.setgid(own)
-    c.healthy()
+    c.await_healthy()
     p, content = Publisher(c, "provider"), hashes("content", 400)
     p.publish("site", content)
     unused, port, end, tries = list(content), lambda x: x.mesh.split(":")[1], time.time() + (60 if CONTROL else 140), 0
     while time.time() < end:
         tries += 1
-        name = c.healthy().status()["leader"]
+        name = c.await_healthy().status()["leader"]
         leader = next(m for m in c.members if name in (m.mesh, m.name))
         rest = [x for x in c.procs if x is not leader]
         nft(
@@ -37,7 +37,7 @@ def test():
         cut, orders, done = time.time(), [], None
         while not done:  # takedowns keep coming, and the first to succeed is followed by a backup
             if time.time() - cut > 0.5 + 0.1 * len(orders) and len(orders) < 12:
-                orders.append((unused[-1], c.spawn("content", "deny", *cids([unused.pop()]))))
+                orders.append((unused[-1], c.spawn("content", "deny", *cids_of([unused.pop()]))))
             done = next((h for h, order in orders if order.poll() == 0), None)
             if time.time() - cut > 20:
                 raise SetupFailed("no takedown succeeded")
@@ -47,9 +47,9 @@ def test():
             order.kill()
             order.wait()
         time.sleep(3 * CONTROL)
-        r = c.admin("catalog", "backup", c.path("backup"), must=False, quiet=True)
+        r = c.admin("catalog", "backup", c.path("backup"), check=False, quiet=True)
         nft("delete table inet cut")
-        has = [r.returncode != 0 or cids([done])[0].encode() in open(f, "rb").read() for f in (c.path("backup"), c.orders())]
+        has = [r.returncode != 0 or cids_of([done])[0].encode() in open(f, "rb").read() for f in (c.path("backup"), c.orders())]
         say(
             "takedown succeeded %.2f s after the cut; backup: exit %d %r; it is in the backup and in admin/orders: %s"
             % (succeeded, r.returncode, r.stderr, has)
@@ -58,7 +58,7 @@ def test():
             break
     if any(has):
         return False, "the backup or admin/orders had the takedown in all of %d tries" % tries
-    before = c.healthy().lookup([done])[0]
+    before = c.await_healthy().providers_of([done])[0]
     say("the admin's folder:", sorted(os.listdir(os.path.dirname(c.orders()))))
     c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
     c.open()

@@ -10,18 +10,18 @@ SIZE = int(os.environ.get("SIZE", "50000"))
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     p, content = Publisher(c, "provider"), hashes("listed", SIZE)
     p.publish("site", content[-1000:])
     with open(c.path("list"), "w") as f:
-        f.write("\n".join(cids(content)))
+        f.write("\n".join(cids_of(content)))
     time.sleep(0 if os.environ.get("YOUNG") == "1" else 63)  # members write their tables out once a minute
     c.admin("content", "deny", "--file", c.path("list"))
     for attempt in range(1, 4 if CONTROL else 11):
         c.stop(c.members)
         c.start()
         time.sleep(10 * CONTROL)
-        r = c.admin("catalog", "backup", c.path("backup"), must=False)
+        r = c.admin("catalog", "backup", c.path("backup"), check=False)
         if r.returncode:
             continue
         held = [len(set(re.findall(rb"bafkrei[a-z2-7]{52}", open(f, "rb").read()))) for f in (c.path("backup"), c.orders())]
@@ -31,7 +31,7 @@ def test():
             sorted(os.listdir(os.path.dirname(c.orders()))),
         )
         if min(held) < SIZE:
-            before = c.healthy().count(content[-1000:], p)
+            before = c.await_healthy().count(content[-1000:], p)
             c.restore(c.path("backup"), "--keep", c.orders(), "--reindex")
             c.open()
             return (

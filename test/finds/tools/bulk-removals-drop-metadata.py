@@ -10,27 +10,25 @@ Cause: a node kept only 32 MiB of such records (removedContexts, in node/replica
 
 import hashlib
 
-import ipni
-from blocks import hashes, json_announce, varint
-from hx import *
-from keys import b58
+from rig import *
 
 COUNT, BATCH = 2000 if CONTROL else 40_000, 1000
 HASHES = 40 if os.environ.get("MODE") == "large" else 1
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    ingest, chain = c.plan(nodes=6, member_flags=["--format", "ipni"]).start().workers[0].url, ipni.Chain()
-    server = ipni.Server(chain, c.take_port())
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+    ingest, chain = c.plan(nodes=6, member_flags=["--format", "ipni"], cache=64, patience=90).start().await_healthy().workers[0].url, Chain()
+    server = Server(chain, c.take_port())
 
     def publish(head: bytes) -> float:
         server.frozen_head, began = chain.signed_head(head), time.time()
         request(ingest + "/announce", *json_announce(head, server.multiaddr()))
-        wait("the acknowledgement", lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (ingest, head))[1], 300)
+        wait("the acknowledgement", lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (ingest, head), timeout=2)[1], 300)
         return began
 
     def metadata(i: int) -> set[tuple[int, str]]:
-        return {get(node.url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"%d" % i).digest())) for node in c.nodes}
+        return {fetch(node.url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"%d" % i).digest()), timeout=2) for node in c.nodes}
 
     for i in range(COUNT):
         chain.ad(b"%d" % i, hashes(str(i), HASHES), metadata=varint(0x300001) + varint(1000) + b"x" * 1000)

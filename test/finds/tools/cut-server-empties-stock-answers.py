@@ -16,12 +16,10 @@ Needs root, Go, and SRC for its go.mod.
 import asyncio
 import threading
 
-import ipni
-from blocks import Cid, hashes, json_announce
-from hx import *
+from rig import *
 
 
-def far_url(c: Cluster, server: Proc) -> str:
+def far_url(c: Cluster, server: Process) -> str:
     """Returns a URL of a server that is a round trip of 100 ms away."""
     loop, port = asyncio.new_event_loop(), c.take_port()
 
@@ -39,18 +37,18 @@ def far_url(c: Cluster, server: Proc) -> str:
     return "http://127.0.0.1:%d" % port
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(nodes=6, member_flags=["--format", "ipni"])
-    ingest, build = c.start().workers[0].url, c.root + "/stockflood"
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(nodes=6, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True)
+    ingest, build = c.start().await_healthy().workers[0].url, c.root + "/stockflood"
     shutil.copytree(os.path.join(os.path.dirname(os.path.abspath(__file__)), "stockflood"), build)
     for name in "go.mod", "go.sum":
         shutil.copy(os.path.join(os.environ["SRC"], name), build)
     subprocess.run(["go", "build", "-o", "reader", *(name for name in os.listdir(build) if name.endswith(".go"))], cwd=build, check=True)
-    chain, content, done = ipni.Chain(), [], threading.Event()
+    chain, content, done = Chain(), [], threading.Event()
     for i in range(4):
         chain.ad(b"context-%d" % i, hs := hashes("context-%d" % i, 100))
         content += [str(Cid(b"\x01\x55" + h)) for h in hs]
-    server = ipni.Server(chain, c.take_port())
+    server = Server(chain, c.take_port())
     request(ingest + "/announce", *json_announce(chain.head, server.multiaddr()))
     wait("the acknowledgement", lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (ingest, chain.head))[1])
 
@@ -65,20 +63,28 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     asked, victim, seen = c.nodes[0], c.nodes[1 if CONTROL else 0], []
     for _ in range(5):
         wait("a healthy cluster", c.healthy)
-        c.others.append(reader := subprocess.Popen([build + "/reader", far_url(c, asked), ingest, "32", "8"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        c.children.append(
+            reader := subprocess.Popen([build + "/reader", far_url(c, asked), ingest, "32", "8"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        )
         reader.stdin.write("\n".join(content))
         reader.stdin.close()
         time.sleep(1.5)
         others = [p for p in c.procs if p is not victim]
         drop = "add rule inet hx out meta skgid %d tcp dport %d drop\n"
-        c.nft("table inet hx { chain out { type filter hook output priority 0; }\n}\n" + "".join(drop % (a.gid, b.mesh_port) for p in others for a, b in [(p, victim), (victim, p)]))
+        c.nft(
+            "table inet hx { chain out { type filter hook output priority 0; }\n}\n"
+            + "".join(drop % (a.gid, b.mesh_port) for p in others for a, b in [(p, victim), (victim, p)])
+        )
         time.sleep(6)
         c.nft("flush chain inet hx out\n")
         seen.append(json.loads(reader.stdout.read()))
         say(seen[-1])
     done.set()
     nobody = [counts.get("nobody", 0) for counts in seen]
-    return any(nobody), "lookups that said nobody, in each of five cuts: %s; /metadata gave 503 %d times" % (nobody, sum(counts.get("metadata 503", 0) for counts in seen))
+    return any(nobody), "lookups that said nobody, in each of five cuts: %s; /metadata gave 503 %d times" % (
+        nobody,
+        sum(counts.get("metadata 503", 0) for counts in seen),
+    )
 
 
 private_namespaces()

@@ -19,25 +19,24 @@ CONTROL=1 cuts no link. Needs root, Go, and SRC for its go.mod.
 import collections
 from concurrent.futures import ThreadPoolExecutor
 
-import ipni
-from blocks import Cid, hashes, json_announce
-from hx import *
+from rig import *
 
 MODE = os.environ.get("MODE", "group")
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    front = c.plan(nodes=6, member_flags=["--format", "ipni"]).add("front", "front-1", ["--cache-mib", "32"])
-    ingest, build = c.start().workers[0].url, c.root + "/stockreader"
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+    front = c.plan(nodes=6, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True).add("front", ["--cache-mib", "32"], name="front-1")
+    ingest, build = c.start().await_healthy().workers[0].url, c.root + "/stockreader"
     shutil.copytree(os.path.join(os.path.dirname(os.path.abspath(__file__)), "stockreader"), build)
     for name in "go.mod", "go.sum":
         shutil.copy(os.path.join(os.environ["SRC"], name), build)
     subprocess.run(["go", "build", "-o", "reader", "."], cwd=build, check=True)
-    chain, content = ipni.Chain(), []
+    chain, content = Chain(), []
     for i in range(40):
         chain.ad(b"context-%d" % i, hs := hashes("context-%d" % i, 10))
         content.append("%s\n" % Cid(b"\x01\x55" + hs[0]))
-    request(ingest + "/announce", *json_announce(chain.head, ipni.Server(chain, c.take_port()).multiaddr()))
+    request(ingest + "/announce", *json_announce(chain.head, Server(chain, c.take_port()).multiaddr()))
     wait("the acknowledgement", lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (ingest, chain.head))[1])
     own, other = ([p for p in c.nodes if p.name in {n["name"] for n in g["nodes"]}] for g in c.status()["map"]["groups"])
     server = own[0] if os.environ.get("VIA") == "node" else front

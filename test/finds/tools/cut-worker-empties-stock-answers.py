@@ -11,7 +11,7 @@ Cause: such a worker holds /providers for 8 s before its 503, which uses up the 
 Belongs in test/finds/tools. Needs Go, and SRC for its go.mod.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 READER = """package main
@@ -48,16 +48,16 @@ func main() {
 """
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(workers=3, member_flags=["--format", "ipni"]).start()
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(workers=3, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True).start().await_healthy()
     with open(c.root + "/reader.go", "w") as f:
         f.write(READER)
     if subprocess.run(["go", "build", "-o", c.root + "/reader", c.root + "/reader.go"], cwd=os.environ["SRC"]).returncode:
         raise SetupFailed("go build")
     for name in "alice", "bob":
-        c.must_publish("site", cids(name, 5), provider=name)
+        c.publish_cids("site", cids(name, 5), provider=name)
     reader = subprocess.Popen([c.root + "/reader", c.nodes[0].url, *(w.url for w in c.workers)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    c.others.append(reader)
+    c.children.append(reader)
 
     def ask(content: str) -> str:
         print(content, file=reader.stdin, flush=True)

@@ -10,7 +10,7 @@ Cause: Roster.hanging (catalog/workers/urls.go) wants a running worker's URL to 
 at fault". With two workers up, all is one. Status then blames the sound worker.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 READER = """package main
@@ -47,15 +47,15 @@ func main() {
 """
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(workers=3 if CONTROL else 2, member_flags=["--format", "ipni"]).start()
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(workers=3 if CONTROL else 2, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True).start().await_healthy()
     with open(c.root + "/reader.go", "w") as f:
         f.write(READER)
     if subprocess.run(["go", "build", "-o", c.root + "/reader", c.root + "/reader.go"], cwd=os.environ["SRC"]).returncode:
         raise SetupFailed("go build")
-    c.must_publish("site", cids("alice", 5), provider="alice")
+    c.publish_cids("site", cids("alice", 5), provider="alice")
     reader = subprocess.Popen([c.root + "/reader", c.nodes[0].url, *(w.url for w in c.workers)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    c.others.append(reader)
+    c.children.append(reader)
 
     def ask(name: str) -> str:
         print(cids(name, 1)[0], file=reader.stdin, flush=True)
@@ -68,14 +68,16 @@ def scenario(c: Cluster) -> tuple[bool, str]:
         drops = [(first, second.port), (second, first.port)]
     else:
         drops = [(second, port) for port in [c.provider_port("alice"), c.provider_port("bob"), *(w.port for w in c.workers)]]
-    c.nft("table inet off { chain out { type filter hook output priority 0; %s }; }" % "".join("meta skgid %d tcp dport %d drop; " % (w.gid, p) for w, p in drops))
-    c.must_publish("site", cids("bob", 5), provider="bob", timeout=60)
+    c.nft(
+        "table inet off { chain out { type filter hook output priority 0; %s }; }" % "".join("meta skgid %d tcp dport %d drop; " % (w.gid, p) for w, p in drops)
+    )
+    c.publish_cids("site", cids("bob", 5), provider="bob", timeout=60)
     time.sleep(8)
     seen = []
     for _ in range(8):
         seen.append(ask("bob"))
         time.sleep(1)
-    urls = [get(w.url + "/providers")[0] for w in c.workers]
+    urls = [fetch(w.url + "/providers", timeout=2)[0] for w in c.workers]
     return set(seen) != {"found"}, "lookups: %s; the workers' /providers: %s; status: %s" % (set(seen), urls, c.problems() or "Healthy")
 
 

@@ -12,31 +12,29 @@ before the swap, whose provider number is "swapped out" and was shown there. It 
 
 import hashlib
 
-import ipni
-from blocks import hashes, json_announce
-from hx import *
-from keys import b58
+from rig import *
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    ingest, chain = c.plan(member_flags=["--format", "ipni"]).start().workers[0].url, ipni.Chain()
-    server = ipni.Server(chain, c.take_port())
-    ask = lambda: get(c.nodes[0].url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"context").digest()))
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+    ingest, chain = c.plan(member_flags=["--format", "ipni"], cache=64, patience=90).start().await_healthy().workers[0].url, Chain()
+    server = Server(chain, c.take_port())
+    ask = lambda: fetch(c.nodes[0].url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"context").digest()), timeout=2)
 
     def publish(*args: object, **options: object) -> tuple[int, str]:
         chain.ad(b"context", *args, **options)
         request(ingest + "/announce", *json_announce(chain.head, server.multiaddr()))
-        wait("the acknowledgement", lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (ingest, chain.head))[1])
+        wait("the acknowledgement", lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (ingest, chain.head), timeout=2)[1])
         return ask()
 
     old = publish(hashes("content", 100))
     if not CONTROL:
-        c.must("provider", "reset", "--forget", chain.id)
+        c.admin("provider", "reset", "--forget", chain.id)
     time.sleep(3)
     new = publish(metadata=b"\xa0\x12\x00")
     if old == new or {old[0], new[0]} != {200}:
         raise SetupFailed("the metadata did not change: %s, %s" % (old, new))
-    c.must("provider", "deny", chain.id)
+    c.admin("provider", "deny", chain.id)
     seen = ask()
     return seen == old, "after the denial, /metadata gives " + {old: "the replaced metadata", new: "the newest metadata"}.get(seen, str(seen[0]))
 

@@ -10,23 +10,21 @@ import hashlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-import ipni
-from blocks import hashes, json_announce
-from hx import *
-from keys import b58
+from rig import *
 
 COUNT = int(os.environ.get("COUNT", "20"))
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    ingest, chain = c.plan(nodes=6, member_flags=["--format", "ipni"]).start().workers[0].url, ipni.Chain()
-    server, content = ipni.Server(chain, c.take_port()), hashes("content", 20)
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+    ingest, chain = c.plan(nodes=6, member_flags=["--format", "ipni"], cache=64, patience=90).start().await_healthy().workers[0].url, Chain()
+    server, content = Server(chain, c.take_port()), hashes("content", 20)
     for i in range(20):
         chain.ad(b"%d" % i, content[i : i + 1])
     server.frozen_head = chain.signed_head()
     request(ingest + "/announce", *json_announce(chain.head, server.multiaddr()))
-    wait("the acknowledgement", lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (ingest, chain.head))[1])
-    say(c.must("group", "drain", "2", "--wait"))
+    wait("the acknowledgement", lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (ingest, chain.head), timeout=2)[1])
+    say(c.admin("group", "drain", "2", "--wait").text)
     time.sleep(3)
     spares = [n["name"] for n in c.status()["nodes"] if not n.get("group")]
     leaving = [n for n in c.nodes if n.name in spares]
@@ -38,7 +36,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
 
     def timed(path: str) -> tuple[int, int]:
         began = time.time()
-        return get(url + path, 75)[0], round(time.time() - began)
+        return fetch(url + path, timeout=75)[0], round(time.time() - began)
 
     def metadata(context: bytes) -> tuple[int, int]:
         return timed("/metadata/" + b58(hashlib.sha256(chain.key.raw_id + context).digest()))
@@ -52,7 +50,10 @@ def scenario(c: Cluster) -> tuple[bool, str]:
             live.update([metadata(b"%d" % (i % 20)), encrypted(content[i % 20])])
             time.sleep(0.05)
     unknown = Counter(f.result() for f in asked)
-    return any(status != 404 or took > 5 for status, took in unknown), "(status, seconds) for unknown aliases: %s; for live content: %s" % (dict(unknown), dict(live))
+    return any(status != 404 or took > 5 for status, took in unknown), "(status, seconds) for unknown aliases: %s; for live content: %s" % (
+        dict(unknown),
+        dict(live),
+    )
 
 
 main(scenario)

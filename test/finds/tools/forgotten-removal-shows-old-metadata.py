@@ -13,23 +13,21 @@ before the rebuild, which is now kept for 70 s, and takes that older record for 
 
 import hashlib
 
-import ipni
-from blocks import hashes, json_announce, varint
-from hx import *
-from keys import b58
+from rig import *
 
 COUNT, BATCH = 30_000, 1000
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    ingest, chain, other = c.plan(member_flags=["--format", "ipni"]).start().workers[0].url, ipni.Chain(), ipni.Chain()
-    servers = {each: ipni.Server(each, c.take_port()) for each in (chain, other)}
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+    ingest, chain, other = c.plan(member_flags=["--format", "ipni"], cache=64, patience=90).start().await_healthy().workers[0].url, Chain(), Chain()
+    servers = {each: Server(each, c.take_port()) for each in (chain, other)}
 
-    def publish(of: ipni.Chain, head: bytes) -> tuple[int, str]:
+    def publish(of: Chain, head: bytes) -> tuple[int, str]:
         servers[of].frozen_head = of.signed_head(head)
         request(ingest + "/announce", *json_announce(head, servers[of].multiaddr()))
-        wait("the acknowledgement", lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (ingest, head))[1], 120)
-        return get(c.nodes[0].url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"context").digest()))
+        wait("the acknowledgement", lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (ingest, head), timeout=2)[1], 120)
+        return fetch(c.nodes[0].url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"context").digest()), timeout=2)
 
     publish(other, other.ad(b"other", hashes("other", 5)))
     for i in range(COUNT):
@@ -38,7 +36,7 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     update, removal = chain.ad(b"context", metadata=b"\xa0\x12\x00"), chain.ad(b"context", remove=True)
     removals = [chain.ad(b"%d" % i, remove=True) for i in range(COUNT)]
     if not CONTROL:
-        c.must("provider", "reset", "--forget", other.id)
+        c.admin("provider", "reset", "--forget", other.id)
     new = publish(chain, update)
     if old == new or {old[0], new[0]} != {200}:
         raise SetupFailed("the metadata did not change: %s, %s" % (old, new))

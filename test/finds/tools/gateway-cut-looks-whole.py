@@ -13,14 +13,14 @@ LONG = "/dns4/example.org/tcp/443/https/http-path/" + "p" * 900  # fewer provide
 
 
 def test():
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     service, content = Publisher(c, "service"), hashes("popular", 1)
     keys = [Key("provider %d" % i) for i in range(PROVIDERS)]
     for key in keys:
         c.admin("provider", "allow-publisher", key.id, service.id, quiet=True)
         service.add("site", content, provider=key, addr=LONG)
     service.publish("other", hashes("other", 1))
-    gateway_port, nginx_port = c.port(), c.port()
+    gateway_port, nginx_port = c.take_port(), c.take_port()
     temporary = "".join("%s_temp_path %s;" % (name, c.path("nginx")) for name in "client_body proxy fastcgi uwsgi scgi".split())
     with open(c.path("nginx.conf"), "w") as f:
         f.write(
@@ -28,16 +28,16 @@ def test():
             "location / { proxy_pass http://127.0.0.1:%d; proxy_http_version %s; } } }"
             % (c.path("nginx.pid"), temporary, nginx_port, gateway_port, "1.1" if CONTROL else "1.0")
         )
-    c.others.append(subprocess.Popen(["nginx", "-e", "stderr", "-c", c.path("nginx.conf")], stderr=subprocess.DEVNULL))
+    c.children.append(subprocess.Popen(["nginx", "-e", "stderr", "-c", c.path("nginx.conf")], stderr=subprocess.DEVNULL))
 
     def ask(path, kill):
         gateway = subprocess.Popen(
             [HUSHDEX, "gateway", "--index", c.nodes[0].url, "--listen", "127.0.0.1:%d" % gateway_port, "--records-mib", "16"], stderr=subprocess.DEVNULL
         )
-        c.others.append(gateway)
+        c.children.append(gateway)
         wait("the gateway", lambda: fetch("http://127.0.0.1:%d/health" % nginx_port)[0] == 200, pause=0.02)
         conn = http.client.HTTPConnection("127.0.0.1", nginx_port, timeout=20)
-        conn.request("GET", path + cids(content)[0], headers={"Accept": "application/x-ndjson"})
+        conn.request("GET", path + cids_of(content)[0], headers={"Accept": "application/x-ndjson"})
         conn.sock.recv(1, socket.MSG_PEEK)
         if kill:
             gateway.kill()

@@ -20,7 +20,7 @@ STALLED = os.environ.get("MODE") == "stalled"
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(member_flags=["--format", "ipni"]).start().healthy()
+    c = Cluster().plan(member_flags=["--format", "ipni"]).start().await_healthy()
     build = c.path("stockreader")
     shutil.copytree(os.path.join(os.path.dirname(os.path.abspath(__file__)), "stockreader"), build)
     for name in "go.mod", "go.sum":
@@ -29,11 +29,11 @@ def test() -> tuple[bool, str]:
         raise SetupFailed("go build")
     content = hashes("content", 200000)
     Publisher(c, "provider").publish("content", content)
-    spares = c.add_spares(3)
-    reader = subprocess.Popen([build + "/reader", c.nodes[0].url, c.ingest()], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
-    c.others.append(reader)
+    spares = c.start_spares(3)
+    reader = subprocess.Popen([build + "/reader", c.nodes[0].url, c.running_worker().url], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+    c.children.append(reader)
     reader.stdout.readline()
-    names, failed_at = cids(content[:100]), []
+    names, failed_at = cids_of(content[:100]), []
 
     def ask(seconds: float) -> collections.Counter[str]:
         seen, end = collections.Counter(), time.time() + seconds
@@ -55,7 +55,7 @@ def test() -> tuple[bool, str]:
     if not CONTROL and len(c.status()["map"]["groups"]) != 2:
         raise SetupFailed("no group was added")
     say("the shards' owners:", {shard["owner"] for shard in c.status()["map"]["shards"]})
-    say("`hushdex find` answers", sum(isinstance(answer, set) for answer in c.lookup(content[:100])), "of 100")
+    say("`hushdex find` answers", sum(isinstance(answer, set) for answer in c.providers_of(content[:100])), "of 100")
     span = failed_at[-1] - failed_at[0] if failed_at else 0
     return bool(failed_at), "of %d lookups, %d gave an error and %d said nobody, over %.1f s" % (seen.total(), seen["error"], seen["0"], span)
 

@@ -2,7 +2,7 @@
 # Shows that with the Helia router an index that is down cannot be told from content that nobody has: helia.routing,
 # the blockstore and verifiedFetch give the same result for both, and so do the progress events, which a router may send.
 # CONTROL=1 leaves the index up, so the content is fetched. Needs node 20 and, unless SRC/js/node_modules exists, npm.
-from common import *
+from clients import *
 import http.server
 import threading
 
@@ -38,17 +38,18 @@ class Blocks(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def test(w):
-    js = w.js_client()
+def test():
+    w = Workspace()
+    js = js_client(w)
     open(os.path.join(js, "ask.mjs"), "w").write(SCRIPT)
     # Helia's build for Node needs Node 22, so this takes the one for browsers, as docs/web.md does.
     subprocess.run(["node_modules/.bin/esbuild", "ask.mjs", "--bundle", "--format=esm", "--outfile=bundle.mjs"], cwd=js, check=True, capture_output=True)
     threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 81), Blocks).serve_forever, daemon=True).start()
-    c = w.up("cluster", PORT, "--nodes", "3")
+    c = ready_index(w, "cluster", PORT, "--nodes", "3")
     w.run(
         "publish",
         "--ingest",
-        c.ingest[0],
+        c.ingest_urls[0],
         "--dir",
         w.path("provider"),
         "--context",
@@ -61,21 +62,21 @@ def test(w):
     )
 
     def ask(name):
-        r = subprocess.run(["node", "bundle.mjs", c.find[0], cid_of(name)], cwd=js, capture_output=True, text=True, timeout=80)
+        r = subprocess.run(["node", "bundle.mjs", c.find_urls[0], cid_of(name)], cwd=js, capture_output=True, text=True, timeout=80)
         if r.returncode:
             raise SetupFailed(r.stderr)
         return json.loads(r.stdout)
 
     absent = ask("nobody has this")
     if not CONTROL:
-        for node in c.role("node")[1:]:
-            os.kill(node["pid"], signal.SIGSTOP)
-        for member in c.role("catalog"):
-            os.kill(member["pid"], signal.SIGSTOP)
-        wait("lookups to be refused", lambda: w.run("find", "--index", c.find[0], cid_of("hello"), check=False).returncode == 2)
+        for node in c.nodes[1:]:
+            os.kill(node.pid, signal.SIGSTOP)
+        for member in c.members:
+            os.kill(member.pid, signal.SIGSTOP)
+        wait("lookups to be refused", lambda: w.run("find", "--index", c.find_urls[0], cid_of("hello"), check=False).returncode == 2)
     present = ask("hello")
-    for p in c.role("node") + c.role("catalog"):
-        os.kill(p["pid"], signal.SIGCONT)
+    for p in c.nodes + c.members:
+        os.kill(p.pid, signal.SIGCONT)
     print("absent content:      ", absent)
     print("acknowledged content:", present)
     same = absent["helia"] == present["helia"]

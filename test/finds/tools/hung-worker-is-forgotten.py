@@ -15,7 +15,7 @@ place of one that is down. Only expected workers are probed. For MODE=crash, wat
 Belongs in test/finds/tools. Needs Go, and SRC for its go.mod.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 MODE = os.environ.get("MODE", "restart")
@@ -53,16 +53,16 @@ func main() {
 """
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(workers=2 if MODE == "crash" else 3, member_flags=["--format", "ipni"]).start()
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(workers=2 if MODE == "crash" else 3, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True).start().await_healthy()
     with open(c.root + "/reader.go", "w") as f:
         f.write(READER)
     if subprocess.run(["go", "build", "-o", c.root + "/reader", c.root + "/reader.go"], cwd=os.environ["SRC"]).returncode:
         raise SetupFailed("go build")
     for name in "alice", "bob":
-        c.must_publish("site", cids(name, 5), provider=name)
+        c.publish_cids("site", cids(name, 5), provider=name)
     reader = subprocess.Popen([c.root + "/reader", c.nodes[0].url, *(w.url for w in c.workers)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    c.others.append(reader)
+    c.children.append(reader)
 
     def ask(content: str) -> str:
         print(content, file=reader.stdin, flush=True)

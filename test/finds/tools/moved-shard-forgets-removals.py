@@ -11,28 +11,26 @@ Cause: removedContexts (node/replica/disk) is filled only by removals that a nod
 
 import hashlib
 
-import ipni
-from blocks import hashes, json_announce
-from hx import *
-from keys import b58
+from rig import *
 
 COUNT, MODE = 200, os.environ.get("MODE", "add")
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    ingest, chain = c.plan(member_flags=["--format", "ipni"]).start().workers[0].url, ipni.Chain()
-    server = ipni.Server(chain, c.take_port())
+def scenario() -> tuple[bool, str]:
+    c = Cluster()
+    ingest, chain = c.plan(member_flags=["--format", "ipni"], cache=64, patience=90).start().await_healthy().workers[0].url, Chain()
+    server = Server(chain, c.take_port())
     for _ in range(3):
-        c.node().start()
+        c.add_node().start()
     wait("the spares", lambda: len(c.status().get("nodes") or []) == 6)
 
     def publish() -> None:
         server.frozen_head = chain.signed_head()
         request(ingest + "/announce", *json_announce(chain.head, server.multiaddr()))
-        wait("the acknowledgement", lambda: '"acknowledged"' in get("%s/sync/status/ad/%s" % (ingest, chain.head))[1])
+        wait("the acknowledgement", lambda: '"acknowledged"' in fetch("%s/sync/status/ad/%s" % (ingest, chain.head), timeout=2)[1])
 
     def statuses() -> list[int]:
-        return [get(c.nodes[0].url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"%d" % i).digest()), 10)[0] for i in range(COUNT)]
+        return [fetch(c.nodes[0].url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + b"%d" % i).digest()), timeout=10)[0] for i in range(COUNT)]
 
     content = hashes("content", COUNT)
     for i in range(COUNT):
@@ -48,10 +46,10 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     if CONTROL:
         pass
     elif MODE == "add":
-        c.must("group", "add")
+        c.admin("group", "add")
     elif MODE == "replace":
         for p in c.nodes[:3]:
-            c.must("group", "replace", p.name, "--wait")
+            c.admin("group", "replace", p.name, "--wait")
     else:
         time.sleep(6)
         c.nodes[0].kill()

@@ -6,11 +6,11 @@ CONTROL=1: no node is killed.
 Cause: nodes kept removed contexts only in memory.
 """
 
-from ipni import *
+from rig import *
 
 
 def test():
-    c, remover, rebuilt = Cluster("--format", "ipni"), Chain(), Chain()
+    c, remover, rebuilt = Cluster().up("--format", "ipni"), Chain(), Chain()
     servers = [c.serve(remover), c.serve(rebuilt)]
     remover.ad(b"small", hashes("small", 1))
     remover.ad(b"large", hashes("large", 5000))
@@ -21,7 +21,7 @@ def test():
 
     def metadata():
         contexts = [(remover, b"small"), (remover, b"large"), (rebuilt, b"abandoned")]
-        return [request(url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + name).digest())) for url in c.info["find"] for chain, name in contexts]
+        return [request(url + "/metadata/" + b58(hashlib.sha256(chain.key.raw_id + name).digest())) for url in c.find_urls for chain, name in contexts]
 
     before, began = metadata(), time.time()
     if {answer[0] for answer in before} != {200}:
@@ -29,15 +29,15 @@ def test():
     rebuilt.head = trunk
     rebuilt.ad(b"branch", hashes("branch", 1))
     c.publish(servers[1])
-    need(lambda: succeeds(c.forget(rebuilt.id)), 0, "the rebuild")
+    wait("the rebuild", lambda: succeeds(c.forget(rebuilt.id)), 0)
     remover.ad(b"small", remove=True)
     remover.ad(b"large", remove=True)
     c.publish(servers[0])
     time.sleep(8)  # until the nodes have flushed
-    for act in [] if CONTROL else [c.kill, c.start]:
-        for name in c.named("node"):
-            act(name)
-    need(lambda: all(request(url + "/ready")[0] == 200 for url in c.info["find"]), 30, "the nodes")
+    for act in [] if CONTROL else [Process.kill, Process.start]:
+        for node in c.nodes:
+            act(node)
+    wait("the nodes", lambda: all(request(url + "/ready")[0] == 200 for url in c.find_urls), 30, 0.05)
     while time.time() - began < 68:
         if (now := metadata()) != before:
             return True, "after %.0f s, /metadata answers %s" % (time.time() - began, [answer[0] for answer in now])

@@ -13,7 +13,7 @@ drops the hung one and keeps the stopped one, although it now knows that the new
 (ingest/worker) probes only absent workers. Needs Go, and SRC for its go.mod.
 """
 
-from hx import *
+from rig import *
 
 private_namespaces()
 MODE = os.environ.get("MODE", "renamed")
@@ -51,16 +51,16 @@ func main() {
 """
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(workers=3, member_flags=["--format", "ipni"]).start()
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(workers=3, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True).start().await_healthy()
     with open(c.root + "/reader.go", "w") as f:
         f.write(READER)
     if subprocess.run(["go", "build", "-o", c.root + "/reader", c.root + "/reader.go"], cwd=os.environ["SRC"]).returncode:
         raise SetupFailed("go build")
     for name in "alice", "bob":
-        c.must_publish("site", cids(name, 5), provider=name)
+        c.publish_cids("site", cids(name, 5), provider=name)
     reader = subprocess.Popen([c.root + "/reader", c.nodes[0].url, *(w.url for w in c.workers)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    c.others.append(reader)
+    c.children.append(reader)
 
     def ask(content: str) -> str:
         print(content, file=reader.stdin, flush=True)
@@ -69,7 +69,10 @@ def scenario(c: Cluster) -> tuple[bool, str]:
     wait("an answer before the fault", lambda: ask(cids("alice", 1)[0]) == "found", 10)
     first, last = c.workers[0], c.workers[-1]
     if MODE == "firewall":
-        c.nft("table inet off { chain out { type filter hook output priority 0; tcp dport %d %s; }; }" % (first.port, "reject with tcp reset" if CONTROL else "drop"))
+        c.nft(
+            "table inet off { chain out { type filter hook output priority 0; tcp dport %d %s; }; }"
+            % (first.port, "reject with tcp reset" if CONTROL else "drop")
+        )
     else:
         first.signal(signal.SIGSTOP)
         wait("the hang to be noticed", lambda: ask(cids("alice", 1)[0]) == "error", 10)

@@ -13,7 +13,7 @@ and "not yet tried" counts as sound. Joining.Probing covers only absentURLs. MOD
 
 import threading
 
-from hx import *
+from rig import *
 
 private_namespaces()
 MODE = os.environ.get("MODE", "same")
@@ -51,16 +51,16 @@ func main() {
 """
 
 
-def scenario(c: Cluster) -> tuple[bool, str]:
-    c.plan(workers=2 if MODE == "other" else 3, member_flags=["--format", "ipni"]).start()
+def scenario() -> tuple[bool, str]:
+    c = Cluster().plan(workers=2 if MODE == "other" else 3, member_flags=["--format", "ipni"], cache=64, patience=90, own_gids=True).start().await_healthy()
     with open(c.root + "/reader.go", "w") as f:
         f.write(READER)
     if subprocess.run(["go", "build", "-o", c.root + "/reader", c.root + "/reader.go"], cwd=os.environ["SRC"]).returncode:
         raise SetupFailed("go build")
     for name in "alice", "bob":
-        c.must_publish("site", cids(name, 5), provider=name)
+        c.publish_cids("site", cids(name, 5), provider=name)
     reader = subprocess.Popen([c.root + "/reader", c.nodes[0].url, *(w.url for w in c.workers)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    c.others.append(reader)
+    c.children.append(reader)
 
     def ask(name: str) -> str:
         print(cids(name, 1)[0], file=reader.stdin, flush=True)

@@ -17,7 +17,7 @@ from rig import *
 
 
 def test() -> tuple[bool, str]:
-    c = Cluster(nodes=6, member_flags=["--format", "ipni"]).start().healthy()
+    c = Cluster().plan(nodes=6, member_flags=["--format", "ipni"]).start().await_healthy()
     build = c.path("stockreader")
     shutil.copytree(os.environ["SRC"] + "/test/finds/tools/stockreader", build)
     for name in "go.mod", "go.sum":
@@ -33,24 +33,29 @@ def test() -> tuple[bool, str]:
     down, up = ([named[n["name"]] for n in g["nodes"]] for g in c.status()["map"]["groups"])
 
     def ask(name: str) -> str:
-        return subprocess.run([build + "/reader", up[0].url, c.ingest()], input=name + "\n", capture_output=True, text=True).stdout.split()[-1]
+        return subprocess.run([build + "/reader", up[0].url, c.running_worker().url], input=name + "\n", capture_output=True, text=True).stdout.split()[-1]
 
     def answers() -> collections.Counter:
         with ThreadPoolExecutor(len(content)) as pool:
-            return collections.Counter(pool.map(ask, cids(content)))
+            return collections.Counter(pool.map(ask, cids_of(content)))
 
     wait("right answers before the fault", lambda: answers() == {"1": len(content)}, 20)
     c.stop(down, signal.SIGKILL)
     time.sleep(6)
-    up[2].stop()
-    up[2].listen_at(c.port(2) if CONTROL else down[0].port)
+    c.stop([up[2]])
+    up[2].listen_at(c.take_port(2) if CONTROL else down[0].port)
     up[2].start()
     time.sleep(10)
     say(c.status().get("problems"))
     began = time.time()
     seen = answers()
     return seen["0"] > 0, "of %d lookups of acknowledged content, %d found it, %d gave an error, and %d said nobody (%.0f s)" % (
-        len(content), seen["1"], seen["error"], seen["0"], time.time() - began)
+        len(content),
+        seen["1"],
+        seen["error"],
+        seen["0"],
+        time.time() - began,
+    )
 
 
 private_namespaces()

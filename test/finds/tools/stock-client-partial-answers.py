@@ -12,7 +12,7 @@ import socket
 
 def distant(c, url):
     """Returns the URL of a TCP proxy that adds a round trip of 40 ms."""
-    port = c.port()
+    port = c.take_port()
     listener = socket.create_server(("127.0.0.1", port))
 
     def pump(source, sink):
@@ -31,7 +31,7 @@ def distant(c, url):
 
 
 def test():
-    c = Cluster(member_flags=("--format", "ipni")).start().healthy()
+    c = Cluster().plan(member_flags=("--format", "ipni")).start().await_healthy()
     build = c.path("stockreader")
     shutil.copytree(os.path.join(os.path.dirname(os.path.abspath(__file__)), "stockreader"), build)
     for name in "go.mod", "go.sum":
@@ -48,10 +48,10 @@ def test():
             text=True,
             bufsize=1,
         )
-        c.others.append(child)
+        c.children.append(child)
         if child.stdout.readline() != "ready\n":
             raise SetupFailed("the reader did not start")
-        return lambda multihash: child.stdin.write(cids([multihash])[0] + "\n") and child.stdout.readline().strip()
+        return lambda multihash: child.stdin.write(cids_of([multihash])[0] + "\n") and child.stdout.readline().strip()
 
     def during(ask, multihash, work):
         seen, thread = collections.Counter(), threading.Thread(target=work)
@@ -85,8 +85,8 @@ def test():
         Publisher(c, case + " new").publish("site", content)
         c.stop([] if CONTROL else procs)
         judge(case + " down", 2, {ask(content[0]): 1})
-        say("  hushdex find has %d providers" % len(c.lookup(content)[0]))
-        c.start().healthy()
+        say("  hushdex find has %d providers" % len(c.providers_of(content)[0]))
+        c.start().await_healthy()
         time.sleep(10)
         judge(case + " back for 10 s", 2, {ask(content[0]): 1})
 
@@ -98,7 +98,7 @@ def test():
         for _ in range(5):
             time.sleep(0.5)
             c.stop([] if CONTROL else c.nodes[:1])
-            c.start().healthy()
+            c.start().await_healthy()
 
     judge("node", 10, during(reader(), popular[0], restarts))
     return any(wrong.values()), "empty or partial answers without an error: %s" % wrong

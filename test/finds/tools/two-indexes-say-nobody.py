@@ -6,7 +6,7 @@
 #   repointed: both URLs are production's at first, and one is later pointed at staging (a TCP proxy stands for DNS).
 #              Then the other URL is away for a moment. Lookups go on for 40 s, past the next layout.
 # CONTROL=1 gives two URLs of production in all three. Needs node 20 and, unless SRC/js/node_modules exists, npm.
-from common import *
+from clients import *
 import collections
 import concurrent.futures
 import socket
@@ -60,25 +60,26 @@ class Name:
             pass
 
 
-def test(w):
-    js = w.js_client()
+def test():
+    w = Workspace()
+    js = js_client(w)
     open(os.path.join(js, "ask.mjs"), "w").write(SCRIPT)
-    production, staging = w.up("production", PORT, "--nodes", "3"), w.up("staging", PORT + 40, "--nodes", "3")
+    production, staging = ready_index(w, "production", PORT, "--nodes", "3"), ready_index(w, "staging", PORT + 40, "--nodes", "3")
     ours = [cid_of("production %d" % i) for i in range(2000)]
-    production.publish("alice", "site", ours)
-    staging.publish("bob", "trial", [cid_of("staging %d" % i) for i in range(2000)])
-    other = production.find[1] if CONTROL else staging.find[0]
+    publish_as(production, "alice", "site", ours)
+    publish_as(staging, "bob", "trial", [cid_of("staging %d" % i) for i in range(2000)])
+    other = production.find_urls[1] if CONTROL else staging.find_urls[0]
 
     def run(number, case, kind):
         port = PORT + 80 + 3 * number
-        a = Name(port, None if case == "down" else production.find[0])
-        b = Name(port + 1, production.find[1] if case == "repointed" else other)
+        a = Name(port, None if case == "down" else production.find_urls[0])
+        b = Name(port + 1, production.find_urls[1] if case == "repointed" else other)
         if kind == "go":
             a.slow_until = time.time() + 1.3 * (case == "slow")
-            gateway = w.serve("gateway", port + 2, "--index", a.url, "--index", b.url, "--records-mib", "16")
+            gateway = start_proxy(w, "gateway", port + 2, "--index", a.url, "--index", b.url, "--records-mib", "16")
 
             def ask(cid):
-                status, body = get(gateway + "/routing/v1/providers/" + cid)
+                status, body = request(gateway + "/routing/v1/providers/" + cid)
                 return ("mixed-indexes" if status == 502 else "HTTP %d" % status) if status != 200 else "found" if json.loads(body)["Providers"] else "nobody"
         else:
             node = subprocess.Popen(["node", "ask.mjs", a.url, b.url], cwd=js, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
@@ -97,7 +98,7 @@ def test(w):
             b.point(other)
             a.point(None)
             ask(ours[1])
-        a.point(production.find[0])
+        a.point(production.find_urls[0])
         start, seen, last = time.time(), collections.Counter(), None
         for cid in ours[2:]:
             answer = ask(cid)

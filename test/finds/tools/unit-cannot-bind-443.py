@@ -11,12 +11,12 @@ private_namespaces()
 def test():
     unit = dict(re.findall(r"(?m)^(\w+)=(.*)$", open(os.path.join(os.environ["SRC"], "deploy", "hushdex@.service")).read()))
     caps = lambda name: "-all" + "".join(",+" + cap.lower()[4:] for cap in unit.get(name, "").split())
-    c = Cluster().start().healthy()
+    c = Cluster().plan().start().await_healthy()
     home, port = c.path("front"), 8443 if CONTROL else 443
     shutil.copytree(c.credentials, os.path.join(home, "credentials"))
     shutil.copy(HUSHDEX, home)
     subprocess.run(["chown", "-R", "65534:65534", home], check=True)
-    os.chmod(c.dir, 0o711)
+    os.chmod(c.root, 0o711)
     front = subprocess.Popen(
         [
             "setpriv",
@@ -40,7 +40,7 @@ def test():
             "--cache-mib",
             "32",
             "--mesh",
-            "127.0.0.1:%d" % c.port(),
+            "127.0.0.1:%d" % c.take_port(),
             "--listen",
             "127.0.0.1:%d" % port,
             "--zone",
@@ -49,7 +49,7 @@ def test():
         cwd=home,
         stderr=open(c.path("front.log"), "w"),
     )
-    c.others.append(front)
+    c.children.append(front)
     wait("the front", lambda: front.poll() is not None or fetch("http://127.0.0.1:%d/ready" % port)[0] == 200)
     if front.poll() is None:
         return False, "the front is ready on port %d" % port

@@ -4,7 +4,7 @@ import collections
 import random
 
 from batches import Refusals, offer_batches
-from ipni import *
+from rig import *
 from model import EXTENDED_ADDRS, Ad
 
 ALL = "multi mirror ext bad fork replay move handover turns reset forget cancel deny quota rights skip prune outage flaky silence reindex sweep batches"

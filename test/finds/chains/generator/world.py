@@ -4,7 +4,7 @@ import contextlib
 import random
 import re
 
-from ipni import *
+from rig import *
 from model import Model
 from publisher import F, Publishers, stats
 
@@ -27,7 +27,7 @@ class Reader(threading.Thread):
         # A round that waits for the sweep, or for other worlds, would otherwise cost most of a run's time.
         began = time.time()
         while not self.done.wait(max(0.25, (time.time() - began) / 60)):
-            for h, records in self.c.try_find(self.sample).items():
+            for h, records in self.c.try_records(self.sample).items():
                 self.seen.setdefault((h, frozenset(record[:2] for record in map(as_record, records))), len(self.log))
                 stats["lookups in flight"] += 1
                 for id, bounds in self.model.bounds.items():
@@ -323,7 +323,7 @@ class World:
         c, pub, seen, requests = self.c, self.pub, set(), 0
         while True:
             chains = {s.chain.id: c.chain_status(s.chain) for s in pub.followed()}
-            providers = {"provider " + id: c.get("/providers/" + id) for id in self.stored()}
+            providers = {"provider " + id: c.worker_json("/providers/" + id) for id in self.stored()}
             self.had_head |= {id for id, status in chains.items() if status.get("Head")}
             own = chains[pub.chain.id]
             orders = self.unfinished_orders()
@@ -358,7 +358,7 @@ class World:
             if time.time() > end:
                 states = {id: (st.get("State"), st.get("LastError")) for id, st in providers.items()}
                 listed = c.admin("provider", "list", check=False).stdout
-                raise Mismatch("stuck: %s\n head %s\n chains %s\n providers %s\n%s" % (orders, c.status(pub.chain.head), chains, states, listed))
+                raise Mismatch("stuck: %s\n head %s\n chains %s\n providers %s\n%s" % (orders, c.ad_status(pub.chain.head), chains, states, listed))
             time.sleep(0.4 if orders else 0.15)
 
     def is_decided(self, ad):
@@ -372,7 +372,11 @@ class World:
             and self.is_decided(pub.chain.head)
             and ("move" in F or (own.get("Head") or {}).get("/") == str(pub.chain.head))
             # A mirror without the right may reject the head before its publisher has read it.
-            and (self.c.state(pub.chain.head) != "rejected" or (own.get("Committed") or {}).get("/") == str(pub.chain.head) or self.c.status(pub.chain.head).get("Publisher") == pub.chain.id)
+            and (
+                self.c.state(pub.chain.head) != "rejected"
+                or (own.get("Committed") or {}).get("/") == str(pub.chain.head)
+                or self.c.ad_status(pub.chain.head).get("Publisher") == pub.chain.id
+            )
             and not any(ad.lost in st.get("Reason", "") for ad in pub.made if ad.lost for st in chains.values())  # a mirror skips it too
             and not any(st.get("State") in busy(id) for id, st in chains.items())
             and all(st and st.get("State") not in ("in-progress", *["waiting"] * (not pub.mirror)) for st in providers.values())
@@ -393,15 +397,15 @@ class World:
     def learn_skips(self):
         """Under skip-missing, either may come first: the operator's skip or the postponement. Only an applied advertisement's status names its provider."""
         for ad in self.skips if self.skip_missing else ():
-            self.model.settle_skip(ad, "Provider" in need(lambda: self.c.status(ad.cid), PATIENCE, "a status"))
+            self.model.settle_skip(ad, "Provider" in wait("a status", lambda: self.c.ad_status(ad.cid), PATIENCE, 0.05))
 
     def check_answers(self):
         hs = self.pub.pool + self.pub.unique[-200:]
-        for h, records in zip(hs, self.c.find(hs)):
+        for h, records in zip(hs, self.c.records(hs)):
             want, got = self.model.answer(h), set(map(as_record, records))
             if got != want:
                 found = [kind + self.describe(h, records) for kind, records in (("missing ", want - got), ("extra ", got - want)) if records]
-                statuses = [self.c.status(ad.cid) for ad in self.pub.made[-450:] if not ad.bad and not ad.lost]
+                statuses = [self.c.ad_status(ad.cid) for ad in self.pub.made[-450:] if not ad.bad and not ad.lost]
                 found += ["   " + str(status) for status in statuses if status.get("State") in ("skipped", "rejected")][-4:]
                 raise Mismatch("\n".join(found))
         stats["lookups"] += len(hs)
@@ -409,7 +413,7 @@ class World:
 
     def check_statuses(self):
         for ad in self.r.sample(self.model.branch[-40:], min(8, len(self.model.branch))):
-            status, needless = self.c.status(ad.cid), not ad.hashes or self.model.is_removed(ad)
+            status, needless = self.c.ad_status(ad.cid), not ad.hashes or self.model.is_removed(ad)
             if ad in self.model.rejected.get(ad.provider, ()):
                 allowed = {"rejected"}
             else:
