@@ -89,6 +89,8 @@ func TestPublishSaysWhatItDoesWithAMistake(t *testing.T) {
 	makeKey(keys)
 	makeKey(second)
 	key, table := filepath.Join(keys, "key"), filepath.Join(keys, "table.csv")
+	car := filepath.Join(keys, "site.car")
+	check(os.WriteFile(car, []byte("8\xa2eroots\x81\xd8*X#\x00\x12 "), 0o600))
 	check(os.WriteFile(table, []byte("name,cid\na.txt,n/a\nb.txt,\nc.txt,"+exampleCID+"\n"), 0o600))
 	for _, step := range []struct {
 		args  []string
@@ -97,6 +99,8 @@ func TestPublishSaysWhatItDoesWithAMistake(t *testing.T) {
 		found bool
 	}{
 		{[]string{"--dir", first, "--key", key, "--context", "c", "--file", table}, 2, `line 2: no CID in "a.txt,n/a"`, false},
+		{[]string{"--dir", first, "--key", key, "--context", "c", "--file", car}, 2, "is not text.*use --car", false},
+		{[]string{"--dir", first, "--key", key, "--serve"}, 2, "has no chain of provider .*check --dir and --key", false},
 		{[]string{"--dir", first, "--key", key, "--context", "c", exampleCID}, 0, "Hashes added", true},
 		{[]string{"--dir", first, "--context", "c", "--remove"}, 2, "give its --key again", true},
 		{[]string{"--dir", first, "--key", filepath.Join(second, "key"), "--context", "c", exampleCID}, 2, "nothing was published.*--new-provider", true},

@@ -12,6 +12,7 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/tools/hashlist"
 	"github.com/hushdex/hushdex/internal/tools/publish"
 	"github.com/hushdex/hushdex/publisher"
 )
@@ -26,8 +27,10 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 	switch {
 	case err != nil:
 		return added, err
-	case f.context == "" && (adding || f.remove || f.replace || !head.Defined()):
+	case f.context == "" && (adding || f.remove || f.replace):
 		return added, errors.New("give --context, a name under which to add or remove content")
+	case f.context == "" && !head.Defined():
+		return added, fmt.Errorf("%s has no chain of provider %s yet: check --dir and --key, or begin one with --context and some content", f.dir, chain.ID())
 	case f.context == "" && cmd.Flags().Changed("protocol"):
 		return added, errors.New("--protocol is set for one context: give --context and some of its content")
 	case f.context != "" && (adding == f.remove || listed && len(f.cars) > 0):
@@ -74,6 +77,8 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher,
 	switch {
 	case errors.Is(err, publish.ErrIncomplete):
 		return added, fmt.Errorf("%w. If it is meant to be a part, give --partial", err)
+	case errors.Is(err, hashlist.ErrNotText):
+		return added, fmt.Errorf("%w. For a CAR file, use --car", err)
 	case err != nil || !adding:
 		return added, err
 	case f.replace:

@@ -3,6 +3,7 @@ package hashlist
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -108,6 +109,9 @@ func (l Line) fail(err error) error { return fmt.Errorf("line %d: %w", l.Number,
 
 func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
 
+// ErrNotText replaces the error about some line of a binary file, which would be gibberish.
+var ErrNotText = errors.New("the file is not text: save a list as plain lines, CSV or JSON, in UTF-8")
+
 // Read reads a list in JSON or as lines of text. Every row must give a hash:
 // the error names the first that does not.
 func Read(r io.Reader) (List, error) {
@@ -120,7 +124,11 @@ func Read(r io.Reader) (List, error) {
 	if jsonStart.Match(start) {
 		read = readJSON
 	}
+	binary := bytes.IndexByte(start, 0) >= 0
 	list, err := read(text)
+	if err != nil && binary {
+		return List{}, ErrNotText
+	}
 	if err == nil && len(list.Items) == 0 {
 		err = errors.New("the list holds no CID")
 	}

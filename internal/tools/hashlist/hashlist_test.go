@@ -127,6 +127,8 @@ func TestReadNamesTheRowThatItCannotUse(t *testing.T) {
 		"a.txt,\nc.txt,$A\n":                      "line 1",
 		"a.txt failed\nc.txt $A\n":                "line 1",
 		"a.txt,$A\n$B,n/a\n":                      "line 2",
+		"8\xa2eroots\x81\xd8*X#\x00\x12 ":         "is not text",
+		"PK\x03\x04\x14\x00\x06\x00":              "is not text",
 		"n/a\n$A\n":                               "line 1",
 		"$A\n#N/A\n":                              "line 2",
 		"name,cid\n#1.txt,$A\n":                   "line 2: \"#1.txt",
