@@ -10,6 +10,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 import traceback
 import urllib.error
@@ -107,6 +108,7 @@ def conclude(test: Callable[[], tuple[object, str]], close: Callable[[], None]) 
         traceback.print_exc()
         code, verdict = 2, "SET-UP FAILED: %s" % e
     finally:
+        threading.excepthook = lambda _: None  # A thread that is still asking will now lose its servers.
         close()
     print(("(control) " if CONTROL else "") + " ".join(verdict.split()), flush=True)
     return code
