@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
@@ -115,12 +116,13 @@ func awaitKeys(ctx context.Context, catalog *control.Client) (control.Status, er
 }
 
 // awaitFronts returns once no front or spare opens requests with the keys from before a published position. One
-// that the catalog hears must have reached it. Any other is ready for a lease at most, with an old map.
+// that the catalog hears must have reached it. Any other server is ready for a lease at most, with an old map,
+// and nodes give its lookups their grace from then.
 func awaitFronts(ctx context.Context, ask func(context.Context) (control.Status, error), published index.Position) (control.Status, error) {
 	lags := func(f control.FrontStatus) bool {
 		return f.Position < published && f.State != string(replication.FrontCatchingUp)
 	}
-	for wait := replication.Lease + replication.RenewPeriod; ; wait = 100 * time.Millisecond {
+	for wait := replication.Lease + access.Grace + replication.RenewPeriod; ; wait = 100 * time.Millisecond {
 		select {
 		case <-ctx.Done():
 			return control.Status{}, errors.New("stopped waiting for the fronts, of which some may still take the old keys")

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -23,7 +24,7 @@ func TestRetiringKeysWaitsForALeaseAndForEveryFrontThatServes(t *testing.T) {
 				}
 				return control.Status{Fronts: []control.FrontStatus{{State: string(replication.FrontCatchingUp)}, slow}}, nil
 			}, 7)
-			if took := time.Since(start); (err != nil) != (lag == time.Hour) || err == nil && took < max(lag, replication.Lease) {
+			if took := time.Since(start); (err != nil) != (lag == time.Hour) || err == nil && took < max(lag, replication.Lease+access.Grace) {
 				t.Errorf("with a front that lags by %v, it took %v: %v", lag, took, err)
 			}
 		})

@@ -19,7 +19,7 @@ func TestWhoIsLetIn(t *testing.T) {
 	token, other := NewToken(), NewToken()
 	for _, keysOnly := range []bool{false, true} {
 		list, accounts := index.Readers{Keys: []index.ReaderKey{{Name: "r", Hash: Hash(token)}}, KeysOnly: keysOnly}, NewAccounts()
-		accounts.Follow(list, true, time.Now())
+		accounts.Follow(list, time.Now())
 		var keyless error
 		if keysOnly {
 			keyless = ErrNoKey
@@ -49,15 +49,15 @@ func TestATokenIsNeitherQuotedNorSentInTheClear(t *testing.T) {
 
 func TestAnOlderMapIsRefusedOnlyAfterItsGrace(t *testing.T) {
 	accounts, start := NewAccounts(), time.Now()
-	accounts.Follow(index.Readers{NarrowedAt: 3}, false, start)
-	accounts.Follow(index.Readers{NarrowedAt: 5}, true, start)
-	accounts.Follow(index.Readers{NarrowedAt: 6}, true, start.Add(Grace/2))
+	accounts.Follow(index.Readers{NarrowedAt: 3}, time.Time{})
+	accounts.Follow(index.Readers{NarrowedAt: 5}, start)
+	accounts.Follow(index.Readers{NarrowedAt: 6}, start.Add(Grace/2))
 	for after, oldest := range map[time.Duration]uint64{0: 3, Grace: 5, 2 * Grace: 6} {
 		if now := start.Add(after); !accounts.Outdated(oldest-1, now) || accounts.Outdated(oldest, now) {
 			t.Errorf("after %v, the oldest map that is taken is not %d", after, oldest)
 		}
 	}
-	if accounts.Follow(index.Readers{}, true, start); accounts.Outdated(1, start) {
+	if accounts.Follow(index.Readers{}, start); accounts.Outdated(1, start) {
 		t.Error("a restored cluster's first map is refused")
 	}
 }
@@ -89,7 +89,7 @@ func offer(t *testing.T, list index.Readers, token string, rates []float64) (gra
 		servers, reports, due := make([]*Accounts, len(rates)), make([]*replication.Use, len(rates)), make([]float64, len(rates))
 		for i := range servers {
 			servers[i], reports[i] = NewAccounts(), new(replication.Use)
-			servers[i].Follow(list, true, began)
+			servers[i].Follow(list, began)
 		}
 		var leader usage.Total
 		for tick := range 2000 {
@@ -142,7 +142,7 @@ func TestFloorsAndCapsHoldOverAllServers(t *testing.T) {
 
 func TestOneAddressCannotUseUpTheCapOfAllWithoutAKey(t *testing.T) {
 	accounts, now := NewAccounts(), time.Now()
-	accounts.Follow(index.Readers{KeylessCap: 1000}, true, now)
+	accounts.Follow(index.Readers{KeylessCap: 1000}, now)
 	keyless, _ := accounts.Identify("")
 	flood, light, admitted := new(admission.Reader), new(admission.Reader), 0
 	for ms := range 10_000 {
@@ -172,7 +172,7 @@ func TestAFloodAtOneServerLeavesTheOthersTheirPartOfTheCap(t *testing.T) {
 
 func TestALargeRequestLeavesNoDebtOnASharedCap(t *testing.T) {
 	accounts, now := NewAccounts(), time.Now()
-	accounts.Follow(index.Readers{KeylessCap: 100}, true, now)
+	accounts.Follow(index.Readers{KeylessCap: 100}, now)
 	keyless, _ := accounts.Identify("")
 	flood, light := new(admission.Reader), new(admission.Reader)
 	for ms := range 5000 {
@@ -189,7 +189,7 @@ func TestAReaderWithinItsLimitsMayTurnToAnotherServer(t *testing.T) {
 	for _, hearsLeader := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			server := NewAccounts()
-			server.Follow(list, true, time.Now())
+			server.Follow(list, time.Now())
 			account, _ := server.Identify("Bearer " + token)
 			report := func(dead uint64) {
 				server.Report()

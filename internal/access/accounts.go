@@ -55,10 +55,11 @@ func NewAccounts() *Accounts {
 	return as
 }
 
-// Follow takes a new list. A server that has been up to date gives others Grace to get it too. Calls must not overlap.
-func (as *Accounts) Follow(readers index.Readers, wasCurrent bool, now time.Time) {
+// Follow takes a new list. Others have Grace to get it too, from when this server was last ready with an earlier one, if ever.
+// So a server that hears of a revocation late does not prolong it. Calls must not overlap.
+func (as *Accounts) Follow(readers index.Readers, readyAt time.Time) {
 	old := as.table.Load()
-	next := &table{byHash: map[index.TokenHash]*Account{}, all: []*Account{as.keyless}, narrowings: old.narrowed(readers.NarrowedAt, wasCurrent, now)}
+	next := &table{byHash: map[index.TokenHash]*Account{}, all: []*Account{as.keyless}, narrowings: old.narrowed(readers.NarrowedAt, readyAt)}
 	for _, key := range readers.Keys {
 		a := old.byHash[key.Hash]
 		if a == nil {
@@ -79,18 +80,15 @@ func (as *Accounts) Follow(readers index.Readers, wasCurrent bool, now time.Time
 	as.table.Store(next)
 }
 
-func (t *table) narrowed(version uint64, wasCurrent bool, now time.Time) []narrowing {
+func (t *table) narrowed(version uint64, readyAt time.Time) []narrowing {
 	kept := slices.DeleteFunc(slices.Clone(t.narrowings), func(n narrowing) bool { return n.version > version }) // as after a restore
-	for len(kept) > 1 && !now.Before(kept[1].due) {
+	for len(kept) > 1 && !readyAt.Before(kept[1].due) {
 		kept = kept[1:]
 	}
-	switch {
-	case version == 0 || len(kept) > 0 && kept[len(kept)-1].version == version:
+	if version == 0 || len(kept) > 0 && kept[len(kept)-1].version == version {
 		return kept
-	case wasCurrent:
-		return append(kept, narrowing{version, now.Add(Grace)})
 	}
-	return []narrowing{{version: version}}
+	return append(kept, narrowing{version, readyAt.Add(Grace)})
 }
 
 // Outdated reports whether a lookup that was let in by the map of some version must be refused, since its reader may have lost access.

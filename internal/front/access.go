@@ -61,6 +61,15 @@ func (s *Server) knowsReaders() bool {
 	return s.wasReady.Load()
 }
 
+// noteReady first takes any new map, since the server may have become ready only by getting that.
+func (s *Server) noteReady(at time.Time) {
+	s.knowsReaders()
+	s.place()
+	s.placing.Lock()
+	defer s.placing.Unlock()
+	s.readyAt = at
+}
+
 // grade counts some lookups toward their account, which may be nil, and moves them to its share if they are within its floor.
 // It returns how many are past its cap.
 func grade(account *access.Account, t *admission.Ticket, lookups int, usualSize bool) int {

@@ -93,6 +93,26 @@ func TestNodesRefuseAFrontThatHasMissedARevocation(t *testing.T) {
 	})
 }
 
+func TestANodeThatLearnsOfARevocationLateGivesNoGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, query := newTestCluster(t, index.Compact), distinct(1, 16)
+		owners, stale := c.nodes[:3], c.nodes[3]
+		time.Sleep(time.Second)
+		for _, n := range owners {
+			n.notReady.Store(true)
+		}
+		time.Sleep(10 * time.Second)
+		setReaders(owners, index.Readers{KeysOnly: true, NarrowedAt: 2})
+		for _, n := range owners {
+			n.notReady.Store(false)
+		}
+		if stale.answers("", query...) {
+			t.Error("the front gets answers by its old list")
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 // keyed gives a cluster one key, and returns its token and its account at the first node.
 func keyed(c *testCluster, floor, ceiling uint32) (string, *access.Account) {
 	token := access.NewToken()

@@ -105,6 +105,8 @@ type Server struct {
 	stockDrain stockDrain
 	// wasReady belongs to knowsReaders.
 	wasReady atomic.Bool
+	// readyAt is when upkeep last found the server ready, with the placement's map or an earlier one. It needs placing.
+	readyAt time.Time
 	// open counts the lookups of the requests that are under way.
 	open atomic.Int64
 
@@ -162,10 +164,11 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 		case due := <-ticker.C:
 			vitals.tick(due, time.Now())
 		}
+		now := time.Now()
 		ready := s.replica.Ready() == nil
 		if ready {
-			readyAt = time.Now()
-			s.knowsReaders()
+			readyAt = now
+			s.noteReady(now)
 		}
 		s.unfit.Store(!ready && (s.unfit.Load() || time.Since(readyAt) > unfitAfter))
 		catchingUp := s.replica.IsFront() && !ready
@@ -232,7 +235,7 @@ func (s *Server) place() *placement {
 		return last
 	}
 	s.forwarder.follow(m)
-	s.accounts.Follow(m.Readers, s.wasReady.Load(), time.Now())
+	s.accounts.Follow(m.Readers, s.readyAt)
 	next := &placement{Map: m, identity: newIdentity(s.replica.Cluster(), m.Name), group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
 		keys, err := ohttp.NewKeyring(s.ohttpSecrets, m.OHTTP)
 		if err != nil {

@@ -67,12 +67,12 @@ type Map struct {
 	Name Name `json:"-"`
 }
 
-// KeyIDs changes whenever a map ends a key, of Oblivious HTTP or of a reader. A server must not go on with a map whose KeyIDs are old.
+// KeyIDs changes whenever a map changes the keys of Oblivious HTTP, or who may read. A server must not go on with a map whose KeyIDs are old.
 func (m *Map) KeyIDs() string {
-	if m.Readers.NarrowedAt == 0 {
+	if m.Readers.IsZero() {
 		return m.OHTTP.IDs()
 	}
-	return fmt.Sprintf("%s, narrowed at %d", m.OHTTP.IDs(), m.Readers.NarrowedAt)
+	return fmt.Sprintf("%s, narrowed at %d, %d readers, only those: %t", m.OHTTP.IDs(), m.Readers.NarrowedAt, len(m.Readers.Keys), m.Readers.KeysOnly)
 }
 
 // Overlapping returns the shards that hold a part of s.

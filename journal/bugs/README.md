@@ -169,6 +169,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [late-instead-of-refused](late-instead-of-refused.md) | In overload, a request could outlast its reader's timeout with neither an answer nor a refusal. |
 | [late-mirror-chokes-catalog](late-mirror-chokes-catalog.md) | Late permission for a mirror choked every catalog member. |
 | [late-mirror-leaves-a-doubt](late-mirror-leaves-a-doubt.md) | A mirror that caught up after the opening kept the next reindex closed. |
+| [late-node-prolongs-revoked-key](late-node-prolongs-revoked-key.md) | A node that came back let a front answer a revoked key for up to 2 s. |
 | [late-pages](late-pages.md) | A copy over a slow link never ended. |
 | [late-permission-applies-abandoned-ad](late-permission-applies-abandoned-ad.md) | A late permission applied a removal that a fork had abandoned. |
 | [late-publisher-undoes-later](late-publisher-undoes-later.md) | An earlier publisher that was read again late undid what a later one had done. |
