@@ -7,7 +7,7 @@ Mode "wild" kills, pauses and cuts anything, and loses the disks of minorities o
 
 import argparse
 import random
-from rig import *
+from export import *
 
 ap = argparse.ArgumentParser()
 for name, default in dict(
@@ -28,6 +28,7 @@ for name, default in dict(
     archive=0,
     mirrors=0,
     stock=0,
+    copies=0,
     crowd=0,
     bulk=0,
     format="compact",
@@ -116,6 +117,7 @@ def episode():
     minority = [p for p in one if rng.random() < 0.6] + [p for p in rng.sample(c.fronts, min(1, len(c.fronts))) + [rng.choice(c.workers)] if rng.random() < 0.4]
     if rng.random() < 0.6:
         minority += list({c.leader() if rng.random() < 0.6 else rng.choice(c.members) for _ in range(len(c.members) // 2)})
+    minority += [rng.choice(side) for side in (c.exporters, c.copies) if side and rng.random() < 0.5]
     kinds = a.only.split(",") if a.only else SOFT + HARD
     plan = [(p, rng.choice(kinds)) for p in minority]
     side = []
@@ -167,7 +169,7 @@ def episode():
         load.note(late, c.cli("status")[1], fault="not-ready(C11)")
         return False
     time.sleep(rng.choice([0, 1, 3]))
-    for p in rng.sample(c.servers(), 3):
+    for p in rng.sample(c.servers(), 3) + c.copies:
         if not os.path.exists(p.dir + ".old") or rng.random() < 0.3:
             try:
                 p.copy(p.dir + ".old")
@@ -245,6 +247,10 @@ with Cluster(a.members, a.nodes, a.spares, a.fronts, a.workers, a.cache, flags, 
     load.every_reader()
     if a.stock:
         load.stock_readers()
+    if a.copies:
+        start_exporters(c, load)
+    for i in range(a.copies):
+        start_copy(c, load, cached=i == 1)
     if a.mirrors:
         load.mirrors()
     if c.fronts:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Shows that the checker can fail: plants one error at a time in a clean record. Usage: plant.py DRIVER RECORD.
+"""Shows that the checker can fail: plants one error at a time in a clean record. Usage: plant.py DRIVER RECORD [SCENE].
 
-The record must come from chaos.py. Exits 1 if the clean record fails, or a planted error passes.
+The record must come from chaos.py, or from one of the scenes copies, keys, can-stop and queues. Exits 1 if the clean record fails, or a planted error passes.
 """
 
 import copy
@@ -136,11 +136,106 @@ if stock := [i for i in answers if events[i].get("Stock")]:
         "stock: replaced metadata": lambda: edit(stock, record(replaced_metadata)),
         "stock: another context's metadata": lambda: edit(stock, record(foreign_metadata)),
     }
+
+
+def of_copy_later(seconds: int, name: str | None):
+    """Moves a copy's answer that has an address which was soon replaced. Under a new name, nothing is known of that copy."""
+
+    def change(e: dict) -> bool | None:
+        soon = e["T0"] + 4 * 10**6
+        if not e.get("Copy") or not any(r["P"] == 3 and r["Addr"] < ads[3, acked(3, soon)]["Addr"] for r in e["Recs"]) or soon + seconds * 10**6 > acks[-1]["T1"]:
+            return False
+        return e.update(T0=e["T0"] + seconds * 10**6, T1=e["T1"] + seconds * 10**6, Copy=name or e["Copy"])
+
+    return change
+
+
+def two_positions(e: dict) -> bool | None:
+    """Gives one provider the address that it had 20 s before, which alone a copy may."""
+    old = ads.get((3, acked(3, e["T0"] - 20 * 10**6)), {}).get("Addr")
+    own = [r for r in e["Recs"] if r["P"] == 3 and not r.get("Ext")]
+    if not e.get("Copy") or not old or old >= ads[3, acked(3, e["T0"] - 15 * 10**6) or 1]["Addr"]:
+        return False
+    own[0]["Addr"], e["Copy"] = old, "another"
+
+
+def in_force(what: str, first: int, last: int) -> list[dict]:
+    """Returns the orders of a kind that had succeeded at one time, and whose target got no other until a later one."""
+    target = lambda o: (o["Text"].split()[0], o.get("P"), o.get("H"), o.get("Key"))
+    undone = lambda o: any(target(x) == target(o) and o["T0"] < x["T0"] < last for x in orders)
+    return [o for o in orders if o["Text"] == what and o["T1"] < first and not undone(o)]
+
+
+def base_has(what: str):
+    def change(e: dict) -> bool | None:
+        for o in in_force(what, e["T0"], e["T1"]):
+            own = [b[0] << 24 for (p, _), ad in ads.items() if p == o.get("P") and ad["T0"] < e["T0"] for b in ad.get("Blocks", []) if b[0] > 28]
+            return e.update(Hashes=sorted(e["Hashes"] + ([o["H"]] if "H" in o else own[:1])))
+        return False
+
+    return change
+
+
+def answered_after(what: str, seconds: int = 0):
+    barred = lambda e: any(o.get("Key") == e.get("Key") for o in in_force(what, e["T0"] - seconds * 10**6, e["T1"]))
+    return lambda e: e.pop("Err") if barred(e) else False
+
+
+def old_takedown_served(e: dict) -> bool | None:
+    """The takedown is 10 s old, and so older than what the copy has shown since."""
+    return e["Err"] == "denied" and any(o["H"] == e["H"] for o in in_force("content deny", e["T0"] - 10**7, e["T1"])) and e.pop("Err")
+
+
+def calm_without_acknowledgements() -> dict[int, dict]:
+    calm = next(e for e in events if e["K"] == "calm")
+    return {i: {"K": "none"} for i in of(lambda e: e["K"] in ("status", "state") and 0 < e["T1"] - calm["T0"] - 10**7 < 12 * 10**6)}
+
+
+def in_calm(e: dict) -> bool:
+    return e["K"] == "get" and e["Via"] == "fronts" and any(x["T0"] < e["T0"] and e["T1"] < x["T1"] for x in calms)
+
+
+def kept_context_forgotten(e: dict) -> bool | None:
+    return e.update(Text="unknown", All=False) if e["Seq"] == 1 and acked(7, e["T0"]) > 11000 else False
+
+
+calms, bases = [e for e in events if e["K"] == "calm"], of(lambda e: e["K"] == "base")
+refused = lambda kind, **fields: of(lambda e: e["K"] == kind and "Err" in e and all(bool(e.get(k)) == v for k, v in fields.items()))
+absent = lambda places: [i for i in places if events[i]["H"] >> 24 == 2]
+# Each of these must give the fault that its name starts with.
+SCENE_PLANTS = {
+    "copies": {
+        "copy-stale: over 60 s behind": lambda: edit(stable, of_copy_later(66, "another")),
+        "copy-stale: goes back by 20 s": lambda: edit(stable, of_copy_later(20, None)),
+        "copy: two positions in one answer": lambda: edit(stable, two_positions),
+        "copy: a provider missing": lambda: edit([i for i in stable if events[i].get("Copy")], record(lambda e, r: e["Recs"].remove(r))),
+        "takedown-served: by a copy": lambda: edit(refused("get", Copy=True), old_takedown_served),
+        "taken-down-content-in-base": lambda: edit(bases, base_has("content deny")),
+        "taken-down-provider-in-base": lambda: edit(bases, base_has("provider deny")),
+        "base-lacks-content": lambda: edit(bases, lambda e: e.update(Hashes=[])),
+    },
+    "keys": {
+        "answered-without-key: revoked": lambda: edit(absent(refused("get", Key=True, Copy=False)), answered_after("reader revoke")),
+        "answered-without-key: none": lambda: edit(absent(refused("get", Key=False)), answered_after("reader keyless refuse")),
+        "answered-without-key: a probe": lambda: edit(refused("probe", Key=True), answered_after("reader revoke")),
+        "answered-without-key: a copy, after 60 s": lambda: edit(absent(refused("get", Copy=True)), answered_after("reader revoke", 60)),
+        "turned-away-without-order": lambda: edit([i for i in answers if events[i].get("Key") == "lasting"], lambda e: e.update(Err="unauthorized")),
+    },
+    "can-stop": {
+        "refused-in-calm": lambda: edit(of(in_calm), lambda e: e.update(Err="unavailable")),
+        "ingestion-paused-in-calm": calm_without_acknowledgements,
+    },
+    "queues": {
+        "acknowledged-no-more: a live context's row is deleted": lambda: edit(of(lambda e: e["K"] == "state" and e.get("P") == 7), kept_context_forgotten),
+    },
+}
+if scene := sys.argv[3:]:
+    PLANTS = SCENE_PLANTS[scene[0]]
 clean, missed = faults({}), 0
 print("clean record:", clean)
 for name, plant in PLANTS.items():
-    found = faults(plant())
+    found = [kind for kind in faults(plant()) if not scene or kind.startswith(name.split(":")[0])]
     missed += not found
-    print(f"{name:40}", ", ".join(found) or "MISSED")
+    print(f"{name:56}", ", ".join(found) or "MISSED")
 print(f"{len(PLANTS) - missed} of {len(PLANTS)} planted errors were caught")
 sys.exit(bool(clean or missed))

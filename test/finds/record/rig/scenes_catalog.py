@@ -26,7 +26,7 @@ def upgrade(c: Cluster, load: Load) -> None:
     command(c, load, "catalog", "backup", c.dir + "/backup")
     with load.calm("the upgrade by the manual"):
         for some in [[p] for p in c.members] + [c.nodes[zone::3] for zone in range(3)] + [[p] for p in c.fronts + c.workers]:
-            command(c, load, "can-stop", "--wait", "90s", *(p.name for p in some))
+            command(c, load, "can-stop", "--wait", "90s", *(p.mesh if p.role == "catalog" else p.name for p in some))
             for p in some:
                 switch(p, how=signal.SIGTERM)
         await_rise(c, load)
