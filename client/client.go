@@ -32,6 +32,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/redact"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/route"
@@ -101,7 +102,8 @@ type Client struct {
 }
 
 // New returns a client for the index at one or more find URLs. It makes no request yet, unless it is to keep records.
-func New(urls []string, o Options) (*Client, error) {
+func New(urls []string, o Options) (_ *Client, err error) {
+	defer func() { err = redact.Error(err) }()
 	if o.Relay != "" {
 		o.Relays = append([]string{o.Relay}, o.Relays...)
 	}
@@ -141,7 +143,6 @@ func New(urls []string, o Options) (*Client, error) {
 		return nil, err
 	}
 	if relayed {
-		var err error
 		c.relays, err = newRelays(c, o.Relays)
 		if err != nil {
 			return nil, err

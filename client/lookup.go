@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/redact"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -129,7 +130,7 @@ func (l *call) finish(records []Record, err error) {
 	if l.mayBeDigest && err == nil && len(records) == 0 {
 		err = seal.ErrBareDigest
 	}
-	l.done(records, err)
+	l.done(records, redact.Error(err))
 	if c := l.client; c.pending.Add(-1) == 0 && c.life.Err() != nil {
 		c.signalDrained()
 	}

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"encoding/json"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -65,6 +67,14 @@ func TestEveryServerChecksItsSettingsWithoutStarting(t *testing.T) {
 			t.Errorf("%s: %+v", bad, o)
 		}
 	}
+	for flags, want := range map[string]int{
+		"--mesh 127.0.0.1:7 --listen 127.0.0.1:7": 2, "--mesh :7 --listen 127.0.0.1:7": 2, "--mesh [::1]:7 --pprof 0.0.0.0:07": 2,
+		"--listen localhost:7 --pprof 127.0.0.1:7": 2, "--mesh 127.0.0.1:7 --listen 127.0.0.2:7": 0,
+	} {
+		if o := hushdex(t, append(strings.Fields("node --check --advertise localhost "+flags), "--config", files["node"])...); o.code != want {
+			t.Errorf("%s: %+v", flags, o)
+		}
+	}
 }
 
 func TestServersStartAmongKubernetesVariablesAndLogOnlyJSON(t *testing.T) {
@@ -108,5 +118,38 @@ func TestOperatorCommandsFindTheClusterInTheEnvironment(t *testing.T) {
 	// A command line that names half a cluster is not completed from the environment, which may be another cluster's.
 	if o := run(t, "env", "HUSHDEX_CATALOG="+strings.Join(admin.Catalog, ","), localtest.Binary(t), "catalog", "history", "--credentials", admin.Credentials); o.code != 2 {
 		t.Errorf("by both: %+v", o)
+	}
+}
+
+func TestNoOutputShowsThePasswordOfAURL(t *testing.T) {
+	t.Parallel()
+	const password, content = "se%40cret@9", "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
+	failing := httptest.NewServer(http.NotFoundHandler())
+	defer failing.Close()
+	url := strings.Replace(failing.URL, "//", "//user:"+password+"@", 1)
+	hidden := func(what any, text string) {
+		t.Helper()
+		if strings.Contains(text, "cret") || strings.Contains(text, "@9") || text == "" {
+			t.Errorf("%v shows %q", what, text)
+		}
+	}
+	files, _ := settingsFiles(t)
+	for _, args := range [][]string{
+		{"find", "--index", url, content}, {"find", "--json", "--index", url, content}, {"find", "--relay", url, content}, {"find", "--index", url + "?", content},
+		{"publish", "--dir", t.TempDir(), "--ingest", "x" + url, "--context", "c", "--remove"}, {"relay", "--index", url + "#"},
+		{"node", "--config", files["node"], "--url", "x" + url, "--check"},
+	} {
+		o := hushdex(t, args...)
+		hidden(args, o.stdout+o.stderr)
+	}
+	node := startDaemon(t, localtest.Binary(t), "node", "--config", files["node"], "--url", url)
+	if line := node.await("msg=starting.*\n"); !strings.Contains(line, "url="+failing.URL) {
+		t.Errorf("a node would give this URL to readers and to status: %s", line)
+	}
+	for _, way := range []string{"--index", "--relay"} {
+		gateway := startGatewayWith(t, way, url)
+		for _, path := range []string{"/ready", "/routing/v1/providers/" + content} {
+			hidden(way+path, string(must(get(gateway+path)).body))
+		}
 	}
 }

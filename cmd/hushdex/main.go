@@ -16,6 +16,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
+	"github.com/hushdex/hushdex/internal/platform/redact"
 )
 
 // Each command adds itself to root, from its own file.
@@ -61,6 +62,7 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see '%s --help'", err, cmd.CommandPath())
 	})
+	root.SetErr(redact.Writer{Out: os.Stderr})
 	log.SetOutput(logqueue.Stderr) // for slog's default logger too
 	err := cli.Execute(ctx, root, os.Args[1:])
 	code, chosen := errors.AsType[exitCode](err)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/redact"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 )
 
 // Stderr is where the process logs. It must be flushed before the process exits.
-var Stderr = New(os.Stderr)
+var Stderr = New(redact.Writer{Out: os.Stderr})
 
 // A Writer passes lines on in order, and never blocks. Past a bound it drops them, and later logs how many.
 type Writer struct {

@@ -79,7 +79,40 @@ func (f *Flags) check() error {
 		checkListener("listen", f.listen, f.advertise != "" || f.url != ""),
 		checkListener("pprof", cmp.Or(f.pprof, ":0"), true),
 		f.checkAdvertised(),
+		checkApart("mesh", f.mesh, "listen", f.listen),
+		checkApart("mesh", f.mesh, "pprof", f.pprof),
+		checkApart("listen", f.listen, "pprof", f.pprof),
 	)
+}
+
+// publicURL returns --url without any user or password, since every reader is told it. It is empty if that flag is.
+func (f *Flags) publicURL() string {
+	text := f.url
+	if u, err := url.Parse(text); err == nil && u.User != nil {
+		u.User = nil
+		text = u.String()
+	}
+	return strings.TrimRight(text, "/")
+}
+
+// checkApart refuses two listeners that could not both start, as far as that shows without a name server.
+func checkApart(flag, addr, otherFlag, other string) error {
+	host, port := splitListener(addr)
+	otherHost, otherPort := splitListener(other)
+	if port != 0 && port == otherPort && (host == otherHost || IsEveryAddress(addr) || IsEveryAddress(other)) {
+		return fmt.Errorf("--%s %s and --%s %s take the same port: give each its own", flag, addr, otherFlag, other)
+	}
+	return nil
+}
+
+// splitListener gives port 0 if the system is to choose it, or if addr has a mistake, which checkListener reports.
+func splitListener(addr string) (host string, port int) {
+	host, service, _ := net.SplitHostPort(addr)
+	port, _ = net.LookupPort("tcp", service)
+	if host == "localhost" {
+		host = "127.0.0.1"
+	}
+	return host, port
 }
 
 // checkAdvertised checks the mesh address that the process will give to others, unless the system is to choose its port.

@@ -199,7 +199,7 @@ func (p *Process) listen(ctx context.Context, f *Flags) (err error) {
 			return fmt.Errorf("--mesh: %w", err)
 		}
 	}
-	p.Mesh, p.URL = loop.Addr(meshAddr), strings.TrimRight(f.url, "/")
+	p.Mesh, p.URL = loop.Addr(meshAddr), f.publicURL()
 	if p.URL == "" {
 		public, err := advertised(host, f.listen, p.public)
 		if err != nil {

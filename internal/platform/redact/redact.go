@@ -1,0 +1,42 @@
+// Package redact hides the passwords of URLs in messages. It works on finished text, so that no message has to remember to.
+package redact
+
+import (
+	"io"
+	"regexp"
+	"strings"
+)
+
+// password runs to the last @ before the path, as it does for url.Parse.
+var password = regexp.MustCompile(`(://[^:/?#\s"]*):[^/?#\s"]*@`)
+
+// Text replaces each password as url.URL.Redacted does.
+func Text(text string) string {
+	if !strings.Contains(text, "@") {
+		return text
+	}
+	return password.ReplaceAllString(text, "$1:xxxxx@")
+}
+
+// Error returns err, or an error that wraps it and has its message without passwords.
+func Error(err error) error {
+	if err != nil && Text(err.Error()) != err.Error() {
+		return hiddenError{err}
+	}
+	return err
+}
+
+type hiddenError struct{ err error }
+
+func (e hiddenError) Error() string { return Text(e.err.Error()) }
+func (e hiddenError) Unwrap() error { return e.err }
+
+// A Writer takes whole lines, and passes them on without passwords.
+type Writer struct{ Out io.Writer }
+
+func (w Writer) Write(lines []byte) (int, error) {
+	if _, err := io.WriteString(w.Out, Text(string(lines))); err != nil {
+		return 0, err
+	}
+	return len(lines), nil
+}
