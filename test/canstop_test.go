@@ -123,3 +123,21 @@ func TestEveryListingHasJSON(t *testing.T) {
 	node.Stop()
 	expect(`"format":\d+.*"files":`, "inspect", filepath.Join(node.Dir, "data", "store"))
 }
+
+func TestStatusNamesAFollowerWhoseArchiveIsNotMounted(t *testing.T) {
+	t.Parallel()
+	archive := "file://" + t.TempDir()
+	c := localtest.Start(t, local.Options{Nodes: 3, Archive: archive})
+	succeed(t, "archive", "snapshot", "--dir", c.Dir)
+	awaitStatus(t, c, 0, "Healthy")
+	member := c.Role(auth.Catalog)[0]
+	restartWith := func(archive string) {
+		member.Stop() // which leaves the lead to another
+		member.SetFlags("--archive", archive)
+		check(member.Start())
+	}
+	restartWith("file://" + t.TempDir())
+	awaitStatus(t, c, 1, `^Problem: catalog member \S+ cannot write to the archive[^\n]*\nFormat`)
+	restartWith(archive)
+	awaitStatus(t, c, 0, "Healthy")
+}

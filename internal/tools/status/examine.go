@@ -26,18 +26,27 @@ func (stop Stop) Ask(ctx context.Context, catalog *control.Client) (Verdict, err
 		return Unknown(err), err
 	}
 	if slices.ContainsFunc(memberTeam(cluster).processes, stop.includes) {
-		var examining sync.WaitGroup
-		for i := range cluster.Members {
-			if m := &cluster.Members[i]; m.Up {
-				examining.Go(func() { examine(ctx, catalog, m, cluster.Committed) })
-			}
-		}
-		examining.Wait()
+		examineMembers(ctx, catalog, &cluster)
 	}
 	return stop.Judge(cluster), nil
 }
 
-// examine finds out what matters only once another member stops. Until then, nothing waits for one that lags or cannot use the archive.
+// examineMembers finds out what matters only once another member stops. Until then, nothing waits for one that lags or cannot use the archive.
+func examineMembers(ctx context.Context, catalog *control.Client, cluster *control.Status) {
+	var examining sync.WaitGroup
+	for i := range cluster.Members {
+		if m := &cluster.Members[i]; m.Up && cluster.Leader != "" {
+			examining.Go(func() { examine(ctx, catalog, m, cluster.Committed) })
+		}
+	}
+	examining.Wait()
+}
+
+// archiveTrouble says why an examined member cannot be relied on to write to the archive, or returns "".
+func archiveTrouble(m control.MemberStatus) string {
+	return cmp.Or(m.Access.Failure, unless(!m.Access.Pending, "it has had no answer from the archive yet"))
+}
+
 func examine(ctx context.Context, catalog *control.Client, m *control.MemberStatus, committed index.Position) {
 	for deadline := time.Now().Add(examineTime); ; time.Sleep(examinePause) {
 		probe, err := wire.Promise(func(done func(control.Probe, error)) { catalog.Examine(m.Addr, done) })(ctx)

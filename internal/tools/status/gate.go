@@ -165,7 +165,7 @@ func archiveTeam(s control.Status) team {
 			t.loss += fmt.Sprintf("; %s: %s", m.Addr, m.Access.Failure)
 		} else if s.Archive.State == control.ArchiveAttached && m.Up {
 			p := memberCandidate(m)
-			p.unfit = cmp.Or(p.unfit, unless(!m.Access.Pending, "it has had no answer from the archive yet"))
+			p.unfit = cmp.Or(p.unfit, archiveTrouble(m))
 			t.processes = append(t.processes, p)
 		}
 	}

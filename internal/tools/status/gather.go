@@ -54,6 +54,7 @@ func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report,
 	if err != nil {
 		return Report{}, err
 	}
+	examineMembers(ctx, catalog, &cluster)
 	silent := nodes.describe(ctx, cluster.Nodes)
 
 	providers, err := admin.Summaries(ctx, wire.Client{Catalog: queries})

@@ -175,6 +175,8 @@ func (l *problemList) addMembers(s control.Status) {
 			l.add("catalog member %s: %s", m.Addr, m.Trouble)
 		} else if m.Slow {
 			l.add("catalog member %s is far behind, so ingestion goes at its pace: repair its link or disk, or replace it", m.Addr)
+		} else if why := archiveTrouble(m); why != "" && len(s.Archive.Problems) == 0 { // Those may have the same cause.
+			l.add("catalog member %s cannot write to the archive, so nothing is acknowledged while it leads: %s", m.Addr, why)
 		}
 	}
 }
