@@ -41,12 +41,12 @@ func (c *Client) admit(url string, from lookup.Identity) error {
 // noteStream takes what a stream's opening says, although the stream may never be used.
 func (c *Client) noteStream(url string, from lookup.Identity) { _ = c.tally.Admit(url, from) }
 
-// stopped returns ErrMixedIndexes once the client's URLs have named two indexes, and otherwise nil.
+// stopped returns ErrMixedIndexes once the client's URLs have named two indexes, or a local copy and its index, and otherwise nil.
 func (c *Client) stopped() error {
 	if _, err := c.tally.Name(); errors.Is(err, ErrMixedIndexes) {
 		return err
 	}
-	return nil
+	return c.mixedSources()
 }
 
 // asLookupError takes a tally's error, or nil. All but ErrMixedIndexes may pass.

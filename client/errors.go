@@ -32,6 +32,7 @@ var (
 	// ErrStalePin means that the index has retired the key in Options.Pin, or never had it.
 	ErrStalePin = errors.New("the index does not have the pin's key: get its present pin")
 	// ErrMixedIndexes means that the URLs given to New have led to more than one index. It lasts: make a new client, with Options.Expect.
+	// It also means that they have led to both a local copy and the index itself, which would get some of the lookups.
 	ErrMixedIndexes = lookup.ErrMixedIndexes
 	// ErrNotMultihash means that the bytes to look up are something else, such as a whole CID or a bare digest.
 	ErrNotMultihash = seal.ErrNotMultihash
@@ -52,6 +53,14 @@ func (unauthorizedError) Error() string {
 }
 
 func (unauthorizedError) Unwrap() error { return ErrUnavailable }
+
+type mixedSourcesError struct{}
+
+func (mixedSourcesError) Error() string {
+	return "the URLs lead to both a local copy and the index itself, which would get some of the lookups: give only copies, or none"
+}
+
+func (mixedSourcesError) Unwrap() error { return ErrMixedIndexes }
 
 var errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
 

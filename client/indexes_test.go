@@ -33,8 +33,8 @@ type manyURLs struct {
 	states atomic.Pointer[[]string]
 	// lagging is a cluster that lacks the content, whatever its name.
 	lagging string
-	// sealed counts the lookups that reached an index through a relay, and offers the requests for a pin.
-	sealed, offers atomic.Int64
+	// sealed counts the lookups that reached an index through a relay, direct the others, and offers the requests for a pin.
+	sealed, direct, offers atomic.Int64
 }
 
 func newManyURLs(t *testing.T, states string) *manyURLs {
@@ -73,16 +73,20 @@ func (m *manyURLs) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else if strings.Contains(state, "~") {
 		sleep(r.Context(), 600*time.Millisecond)
 	}
-	cluster, name, _ := strings.Cut(strings.TrimRight(state, "~^*"), ":")
+	cluster, name, _ := strings.Cut(strings.TrimRight(state, "~^*+"), ":")
 	id, w, oldRelay := lookup.Identity{Cluster: nameOf(cluster), Index: nameOf(name)}, httptest.NewRecorder(), strings.Contains(state, "*")
 	switch {
 	case r.URL.Path == lookup.LayoutPath:
 		id.AddTo(w.Header())
+		if strings.Contains(state, "+") {
+			w.Header().Set(lookup.CopyHeader, "1")
+		}
 		layout := m.layout
 		layout.Identity, layout.Groups = id, [][]string{m.urls} // which vouches for none of them
 		_ = json.NewEncoder(w).Encode(layout)                   // a recorder takes all
 	case r.URL.Path == lookup.LookupPath:
 		id.AddTo(w.Header())
+		m.direct.Add(1)
 		body, _ := io.ReadAll(r.Body)
 		m.answer(w, body, id)
 	case r.Method == http.MethodOptions:
@@ -152,9 +156,9 @@ func settledOutcome(t *testing.T, c *Client) string {
 func TestAReaderKeepsOneIndexForLife(t *testing.T) {
 	var table struct {
 		Cases map[string]struct {
-			Way, Expect string
-			Pin         bool
-			Steps       []struct{ URLs, Want string }
+			Way, Expect                string
+			Pin, FirstIsLocal, Private bool
+			Steps                      []struct{ URLs, Want string }
 		}
 	}
 	data, err := os.ReadFile("testdata/indexes.json")
@@ -165,6 +169,9 @@ func TestAReaderKeepsOneIndexForLife(t *testing.T) {
 		for _, way := range slices.DeleteFunc([]string{"index", "relay"}, func(way string) bool { return test.Way != "" && test.Way != way }) {
 			synctest.Test(t, func(t *testing.T) {
 				m := newManyURLs(t, test.Steps[0].URLs)
+				for i := 1; test.FirstIsLocal && i < len(m.urls); i++ {
+					m.urls[i] = fmt.Sprint("http://host.invalid:", i)
+				}
 				c := m.reader(way == "relay", test.Pin, test.Expect)
 				for _, step := range test.Steps {
 					m.leadTo(step.URLs)
@@ -173,8 +180,8 @@ func TestAReaderKeepsOneIndexForLife(t *testing.T) {
 						got = outcome(t, c)
 						time.Sleep(10 * time.Second)
 					}
-					if got != step.Want {
-						t.Errorf("%s, by %s, at %q: got %s, want %s", name, way, step.URLs, got, step.Want)
+					if got != step.Want || test.Private && got != "found" && m.direct.Load() > 0 {
+						t.Errorf("%s, by %s, at %q: got %s after sending %d lookups, want %s", name, way, step.URLs, got, m.direct.Load(), step.Want)
 					}
 				}
 			})

@@ -166,6 +166,13 @@ func (c *Client) refresh(sources []string) {
 func (c *Client) ownLayout(sources []string) (fetchedLayout, error) {
 	ctx, cancel := c.withDeadline(time.Now())
 	defer cancel()
+	if c.tally.Expects() && len(c.given) > 1 && !c.routed.Load() { // The tally will ask nobody, and any URL may be a local copy.
+		go func() {
+			ctx, cancel := c.withDeadline(time.Now())
+			defer cancel()
+			_ = c.AskSources(ctx) // lookups get that error
+		}()
+	}
 	layout, err := c.firstLayout(ctx, sources)
 	if !slices.Equal(sources, c.given) && (err != nil || layout.Cluster != c.cluster.Load().id) {
 		layout, err = c.firstLayout(ctx, c.given) // only those say which cluster is meant
@@ -178,7 +185,10 @@ func (c *Client) ownLayout(sources []string) (fetchedLayout, error) {
 		defer cancel()
 		_, _ = c.firstLayout(ctx, []string{url}) // the tally says what is lacking
 	})
-	return layout, asLookupError(cmp.Or(err, c.tally.Check(layout.source, layout.Identity)))
+	if err = cmp.Or(err, c.tally.Check(layout.source, layout.Identity)); err != nil {
+		return layout, asLookupError(err)
+	}
+	return layout, c.settleSources(ctx)
 }
 
 // firstLayout returns the first layout that any of the sources gives. Few sources

@@ -2,29 +2,38 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
 
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
+
+// This file keeps a reader that was given a local copy from sending lookups to the index itself. js/src/sources.ts is its twin.
 
 // Sources says what a client's URLs have turned out to lead to. One is set by the end of the first direct lookup that succeeds.
 type Sources struct {
 	// LocalCopy is set for a URL that `hushdex copy` serves, and Index for one of the index's own.
 	LocalCopy, Index bool
+	// Unsure is set while lookups wait for a URL to say which it is.
+	Unsure bool
 }
 
 // Sources returns what is known so far.
-func (c *Client) Sources() Sources { return Sources{c.usesCopy.Load(), c.usesIndex.Load()} }
+func (c *Client) Sources() Sources {
+	unsure := len(c.awaitedSources()) > 0 // first, since noteSource ends with that
+	return Sources{c.usesCopy.Load(), c.usesIndex.Load(), unsure}
+}
 
-// AskSources asks each given URL that has not yet said what it is. It makes no lookup.
-func (c *Client) AskSources(ctx context.Context) {
+// AskSources asks each given URL that has not yet said what it is. It makes no lookup. It returns the
+// ErrMixedIndexes that lookups get once the URLs have led to both a local copy and the index itself.
+func (c *Client) AskSources(ctx context.Context) error { return c.askSources(ctx, c.unheardSources()) }
+
+func (c *Client) askSources(ctx context.Context, urls []string) error {
 	var asking sync.WaitGroup
-	for _, url := range c.given {
-		if _, known := c.knownSources.Load(url); known {
-			continue
-		}
+	for _, url := range urls {
 		asking.Go(func() {
 			if response, err := c.roundTrip(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil); err == nil {
 				c.noteSource(url, response)
@@ -33,6 +42,44 @@ func (c *Client) AskSources(ctx context.Context) {
 		})
 	}
 	asking.Wait()
+	return c.mixedSources()
+}
+
+func (c *Client) mixedSources() error {
+	if c.usesCopy.Load() && c.usesIndex.Load() {
+		return mixedSourcesError{}
+	}
+	return nil
+}
+
+func (c *Client) unheardSources() []string {
+	return slices.DeleteFunc(slices.Clone(c.given), func(url string) bool {
+		_, known := c.knownSources.Load(url)
+		return known
+	})
+}
+
+// awaitedSources returns the URLs that must say what they are before any lookup is sent. A copy that is
+// not running cannot. So beside a copy every URL is awaited, and beside a remote URL any on loopback.
+func (c *Client) awaitedSources() []string {
+	isRemote := func(url string) bool { return !ohttp.IsLoopback(url) }
+	switch unheard := c.unheardSources(); {
+	case c.usesCopy.Load():
+		return unheard
+	case slices.ContainsFunc(c.given, isRemote):
+		return slices.DeleteFunc(unheard, isRemote)
+	}
+	return nil
+}
+
+// settleSources follows a layout's arrival, and returns nil if lookups may be sent.
+func (c *Client) settleSources(ctx context.Context) error {
+	_ = c.askSources(ctx, c.awaitedSources()) // A URL may answer another request meanwhile, so the mix is looked for last.
+	awaited := c.awaitedSources()
+	if err := c.mixedSources(); err != nil || len(awaited) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: no lookup is sent until %s has said whether it is a local copy", ErrUnavailable, awaited[0])
 }
 
 // noteSource takes a response to a request for the layout.

@@ -49,10 +49,7 @@ func (f *gatewayFlags) checkCopyFlags(cmd *cobra.Command) error {
 	return nil
 }
 
-var (
-	errMixedSources = errors.New("--index has both a local copy and the index itself, which would get some of the lookups: give only copies, or none")
-	errMayBeCopy    = fmt.Errorf("%w: the fallback is not asked until a URL of --index has answered, since that may be a local copy's", client.ErrUnavailable)
-)
+var errMayBeCopy = fmt.Errorf("%w: the fallback is not asked while a URL of --index that has not answered may be a local copy's", client.ErrUnavailable)
 
 // A copyGuard keeps a gateway whose --index leads to a local copy from asking anyone else.
 type copyGuard struct {
@@ -68,10 +65,7 @@ const (
 )
 
 func (g copyGuard) leak() error {
-	switch s := g.client.Sources(); {
-	case s.LocalCopy && s.Index:
-		return errMixedSources
-	case s.LocalCopy && g.noFallback:
+	if g.noFallback && g.client.Sources().LocalCopy {
 		return errFallbackLeaks
 	}
 	return nil
@@ -79,7 +73,7 @@ func (g copyGuard) leak() error {
 
 // veto is a gateway.Fallback's.
 func (g copyGuard) veto() error {
-	if g.client.Sources() == (client.Sources{}) {
+	if s := g.client.Sources(); !s.LocalCopy && (!s.Index || s.Unsure) {
 		return errMayBeCopy
 	}
 	return g.leak()
@@ -89,7 +83,9 @@ func (g copyGuard) veto() error {
 func (g copyGuard) ask(ctx context.Context, wait time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	g.client.AskSources(ctx)
+	if err := g.client.AskSources(ctx); err != nil {
+		return err
+	}
 	return g.leak()
 }
 

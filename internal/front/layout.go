@@ -26,7 +26,7 @@ func (s *Server) layout() response {
 	p := s.place()
 	var mark []string
 	if s.isCopy {
-		if mark = []string{lookup.CopyHeader, "1"}; p == nil {
+		if mark = []string{lookup.CopyHeader, "1", "Access-Control-Expose-Headers", lookup.CopyHeader}; p == nil {
 			return response{newHead(http.StatusServiceUnavailable, web.TextType, mark...), []byte("This copy has no index yet.\n")}
 		}
 	}

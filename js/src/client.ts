@@ -5,12 +5,12 @@ import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Heard, type Reply, request, whileInTime } from './http.js'
 import { Lag } from './lag.js'
-import { type Layout, fetchLayout } from './layout.js'
+import { type Layout, layoutIn, maxLayoutSize } from './layout.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, expectedName, parsePin } from './pin.js'
 import { Preference } from './preference.js'
 import {
-  type Bucket, type Query, decodeResponse, encodeHoldingRequest, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
+  type Bucket, type Query, decodeResponse, encodeHoldingRequest, encodeRequest, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
 import { type Holding, ProviderCopy, maxProvidersSize, providersPath, recordsType } from './providers.js'
 import { RelayLink } from './relay-link.js'
@@ -19,6 +19,7 @@ import { checkHop, seal, withRelayPin } from './relay.js'
 import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SlowStart } from './slow-start.js'
+import { Sources } from './sources.js'
 import { Tally, identityIn, nameOf } from './tally.js'
 import { withToken } from './token.js'
 
@@ -108,6 +109,7 @@ export class Hushdex {
   readonly #layoutKeys = new Cached(async () => ({ value: await this.#timed((signal) => this.#fetchKeys(signal)), expires: Infinity }))
   readonly #relayPin: Cached<Pin> | undefined
   readonly #tally: Tally
+  readonly #sources: Sources
   readonly #settling = new Cached(async () => ({ value: await this.#askForNames().then(() => true), expires: 0 }))
   readonly #choosing = new Cached(async () => ({ value: true, expires: await this.#chooseURL() ? Infinity : 0 }))
   /** Only direct lookups use it. */
@@ -147,6 +149,7 @@ export class Hushdex {
       this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(), signal)))
     }
     this.#tally = this.#relays?.tally ?? new Tally(this.#urls, expect)
+    this.#sources = new Sources(this.#urls)
     this.#fetch = relays === undefined && expect !== undefined ? leavingOtherIndexes(send, this.#tally) : send
   }
 
@@ -165,14 +168,14 @@ export class Hushdex {
       throwIfAborted(signal)
       begun = performance.now()
       return this.#timed((deadline) => this.#lookUp(query, deadline, begun + this.#timeout)).catch((error: unknown) => {
-        if (!hasCode(error, 'closed')) this.#tally.throwIfStopped()
+        if (!hasCode(error, 'closed')) this.#throwIfStopped()
         throw error
       })
     }))
     const end = begun + this.#timeout + this.#allowance(begun)
     const left = Math.max(end - performance.now(), 0)
     const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, { signal: deadline, stale: end - left / 2 })), left, () => 0)
-    this.#tally.throwIfStopped()
+    this.#throwIfStopped()
     return records
   }
 
@@ -180,6 +183,16 @@ export class Hushdex {
   close(): void {
     this.#closed = true
     for (const work of this.#underWay) abortWith(work, new HushdexError('closed'))
+  }
+
+  #throwIfStopped(): void {
+    this.#tally.throwIfStopped()
+    this.#sources.throwIfMixed()
+  }
+
+  /** Set while too few of the URLs have said what they lead to. */
+  get #unsure(): boolean {
+    return this.#tally.unsure || (this.#sources.unsure && !this.#tally.stopped)
   }
 
   /** Returns how much longer than its timeout work may take that began at some time. */
@@ -210,9 +223,10 @@ export class Hushdex {
 
   async #lookUp(query: (bits: number) => Query, signal: AbortSignal, end: number): Promise<Bucket> {
     if (this.#relays === undefined) {
-      if (this.#tally.unsure) await this.#settling.get()
-      else if (this.#tally.expects && this.#urls.length > maxTries) await this.#choosing.get()
+      if (this.#unsure) await this.#settling.get()
       this.#tally.index()
+      this.#sources.check()
+      if (this.#tally.expects && this.#urls.length > maxTries) await this.#choosing.get()
     }
     const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end)
     if (this.#pin !== undefined) return askPinned(this.#pin)
@@ -235,8 +249,8 @@ export class Hushdex {
       return ask(url, signal, tries + 1) // a balancer's next server may be up
     })
     const asking = this.#tally.unheard.map((url) => this.#timed((signal) => ask(url, signal)))
-    await untilEnough(asking, () => !this.#tally.unsure)
-    if (this.#tally.unsure && asking.length === this.#tally.unheard.length) await Promise.all(asking) // for its error
+    await untilEnough(asking, () => !this.#unsure)
+    if (this.#sources.silent || (this.#tally.unsure && asking.length === this.#tally.unheard.length)) await Promise.all(asking) // for its error
   }
 
   /** Prefers the first URL that answers for the expected index, since a lookup's tries do not reach them all. Returns whether any did. */
@@ -396,7 +410,9 @@ export class Hushdex {
   }
 
   async #layout(url: string, signal: AbortSignal): Promise<Layout> {
-    const layout = await fetchLayout(this.#fetch, url, signal, this.#noting())
+    const reply = await request(this.#fetch, url + layoutPath, { signal }, maxLayoutSize, this.#noting())
+    this.#sources.note(url, reply)
+    const layout = await layoutIn(url, reply)
     this.#tally.note(url, layout.from)
     if (layout.bare) this.#bare.add(url)
     else this.#bare.delete(url)

@@ -9,6 +9,7 @@
  * - `bad-answer`: the answer is malformed, or an entry for this hash does not open.
  * - `stale-pin`: the index does not have the pin's key.
  * - `mixed-indexes`: the URLs have led to more than one index. It lasts: make a new client, with `expect`.
+ *   It also means that they have led to both a local copy and the index itself, which would get some of the lookups.
  * - `closed`: the client was closed.
  */
 export type ErrorCode = 'overloaded' | 'unavailable' | 'unauthorized' | 'too-large' | 'denied' | 'bad-answer' | 'stale-pin' | 'mixed-indexes' | 'closed'
@@ -21,7 +22,7 @@ const meanings: Record<ErrorCode, string> = {
   denied: "the index's operator has denied this content",
   'bad-answer': 'the index gave a damaged or forged answer',
   'stale-pin': "the index does not have the pin's key",
-  'mixed-indexes': 'the URLs have led to different indexes: make a new client, and tell it which to expect',
+  'mixed-indexes': 'the URLs have led to different indexes',
   closed: 'the client is closed',
 }
 

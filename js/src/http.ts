@@ -75,7 +75,12 @@ async function* chunksOf(response: Response): AsyncGenerator<Bytes> {
   }
 }
 
+/** Reports whether a URL's host is this machine. */
+export function isLoopback(url: string): boolean {
+  return /^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(url).hostname)
+}
+
 /** Reports whether a URL is of plain HTTP beyond loopback. */
 export function isExposed(url: string): boolean {
-  return /^http:/i.test(url) && !/^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(url).hostname)
+  return /^http:/i.test(url) && !isLoopback(url)
 }

@@ -1,10 +1,9 @@
 import { malformed } from './codec.js'
 import { statusError } from './errors.js'
-import { type Fetch, type Heard, request } from './http.js'
-import { layoutPath } from './protocol.js'
+import type { Reply } from './http.js'
 import { type Identity, identityIn } from './tally.js'
 
-const maxLayoutSize = 8 * 2 ** 20
+export const maxLayoutSize = 8 * 2 ** 20
 
 export interface Layout {
   keys: number
@@ -17,8 +16,7 @@ function text(value: unknown): string {
   return typeof value === 'string' ? value : ''
 }
 
-export async function fetchLayout(fetch: Fetch, url: string, signal: AbortSignal, heard: Heard): Promise<Layout> {
-  const reply = await request(fetch, url + layoutPath, { signal }, maxLayoutSize, heard)
+export async function layoutIn(url: string, reply: Reply): Promise<Layout> {
   if (reply.status !== 200) throw statusError(url, reply.status)
   const layout = (await new Response(reply.body).json().catch(() => null)) as Partial<Record<'keys' | 'cluster' | 'index', unknown>> | null
   if (typeof layout?.keys !== 'number') throw malformed(`is ${url} a find URL? It has no layout`)

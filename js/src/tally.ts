@@ -74,7 +74,7 @@ export class Tally {
     }
     const first = (this.#first ??= { url, from })
     if (sameIndex(from, first.from)) this.#index = 2 * this.#named.add(url).size > this.#urls.size ? first.from : undefined
-    else this.#mixed = new HushdexError('mixed-indexes', `${first.url} named ${quoted(first.from)}, and ${url} named ${quoted(from)}`)
+    else this.#mixed = new HushdexError('mixed-indexes', `${first.url} named ${quoted(first.from)}, and ${url} named ${quoted(from)}: make a new client, and tell it which to expect`)
   }
 
   throwIfStopped(): void {

@@ -11,6 +11,8 @@ interface Case {
   way?: 'index' | 'relay'
   expect?: string
   pin?: boolean
+  firstIsLocal?: boolean
+  private?: boolean
   steps: { urls: string; want: string }[]
 }
 
@@ -29,10 +31,10 @@ function named(response: Response, cluster: string, index: string): Response {
 async function respond(state: string, url: string, init: RequestInit): Promise<Response> {
   if (state === '-') throw new TypeError('refused')
   await setTimeout(state.includes('~') ? 600 : 0, undefined, { signal: init.signal ?? undefined })
-  const [cluster = '', index = ''] = state.replace(/[~^*]+$/, '').split(':').map(nameOf)
+  const [cluster = '', index = ''] = state.replace(/[~^*+]+$/, '').split(':').map(nameOf)
   const name = index === '' ? cluster : index
   const answer = frames(name === nameOf('a') ? compact('response') : frame('000000'))
-  if (url.endsWith('/layout')) return named(Response.json({ keys: 50_000_000, cluster, index }), cluster, index)
+  if (url.endsWith('/layout')) return named(Response.json({ keys: 50_000_000, cluster, index }, { headers: state.includes('+') ? { 'Hushdex-Copy': '1' } : {} }), cluster, index)
   if (url.endsWith('/lookup')) return named(answer, cluster, index)
   if (init.method === 'OPTIONS') return named(new Response(null, { status: 204, headers: { 'Hushdex-Retries': '1' } }), '', state.includes('*') ? '' : name)
   if (init.method !== 'POST') {
@@ -50,19 +52,24 @@ function outcome(index: Hushdex): Promise<string> {
 
 const { cases } = sharedCases('indexes') as { cases: Record<string, Case> }
 void describe('a reader keeps one index for life', { concurrency: true }, () => {
-  for (const [name, { way, expect, pin, steps }] of Object.entries(cases)) {
+  for (const [name, { way, expect, pin, firstIsLocal, private: isPrivate, steps }] of Object.entries(cases)) {
     for (const by of way === undefined ? ['index', 'relay'] : [way]) {
       test(`${name}, by ${by}`, async () => {
         let states = steps[0]?.urls.split(' ') ?? []
-        const options: Options = { [by]: states.map((_, i) => `https://host.invalid:${String(i + 1)}`), timeout: 60_000 }
+        let lookups = 0
+        const options: Options = { [by]: states.map((_, i) => `https://${i === 0 && firstIsLocal === true ? 'localhost' : 'host.invalid'}:${String(i + 1)}`), timeout: 60_000 }
         if (pin === true) options.pin = expect === undefined ? plainPin : namedPin(expect)
         else if (expect !== undefined) options.expect = nameOf(expect)
-        const index = new Hushdex({ ...options, fetch: (url, init) => respond(states[Number(new URL(url).port) - 1] ?? '-', url, init) })
+        const index = new Hushdex({ ...options, fetch: (url, init) => {
+          if (url.endsWith('/lookup')) lookups++
+          return respond(states[Number(new URL(url).port) - 1] ?? '-', url, init)
+        } })
         for (const { urls, want } of steps) {
           states = urls.split(' ')
           let got = await outcome(index)
           for (let tries = 1; tries < 5 && got === 'unavailable' && got !== want; tries++) got = await outcome(index)
           assert.equal(got, want, urls)
+          if (isPrivate === true && want !== 'found') assert.equal(lookups, 0, urls)
         }
         index.close()
       })

@@ -104,7 +104,7 @@ var meanings = {
   denied: "the index's operator has denied this content",
   "bad-answer": "the index gave a damaged or forged answer",
   "stale-pin": "the index does not have the pin's key",
-  "mixed-indexes": "the URLs have led to different indexes: make a new client, and tell it which to expect",
+  "mixed-indexes": "the URLs have led to different indexes",
   closed: "the client is closed"
 };
 var HushdexError = class extends Error {
@@ -258,7 +258,7 @@ var Tally = class {
     }
     const first = this.#first ??= { url, from };
     if (sameIndex(from, first.from)) this.#index = 2 * this.#named.add(url).size > this.#urls.size ? first.from : void 0;
-    else this.#mixed = new HushdexError("mixed-indexes", `${first.url} named ${quoted(first.from)}, and ${url} named ${quoted(from)}`);
+    else this.#mixed = new HushdexError("mixed-indexes", `${first.url} named ${quoted(first.from)}, and ${url} named ${quoted(from)}: make a new client, and tell it which to expect`);
   }
   throwIfStopped() {
     if (this.#mixed !== void 0) throw this.#mixed;
@@ -485,8 +485,11 @@ async function* chunksOf(response) {
     await stream.cancel();
   }
 }
+function isLoopback(url) {
+  return /^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(url).hostname);
+}
 function isExposed(url) {
-  return /^http:/i.test(url) && !/^(localhost|\[::1\]|127(\.\d+){3})$/.test(new URL(url).hostname);
+  return /^http:/i.test(url) && !isLoopback(url);
 }
 
 // src/lag.ts
@@ -516,6 +519,68 @@ var Lag = class {
     return this.#late.reduce((lag, { asked, at }) => Math.max(lag, at - Math.max(asked, begun)), 0);
   }
 };
+
+// src/layout.ts
+var maxLayoutSize = 8 * 2 ** 20;
+function text(value) {
+  return typeof value === "string" ? value : "";
+}
+async function layoutIn(url, reply) {
+  if (reply.status !== 200) throw statusError(url, reply.status);
+  const layout = await new Response(reply.body).json().catch(() => null);
+  if (typeof layout?.keys !== "number") throw malformed(`is ${url} a find URL? It has no layout`);
+  return { keys: layout.keys, from: { cluster: text(layout.cluster), index: text(layout.index) }, bare: identityIn(reply.headers).cluster === "" };
+}
+
+// src/metadata.ts
+var bitswap = 2304;
+var graphsync = 2320;
+var mayBeBare = [2336, 2352];
+var names = /* @__PURE__ */ new Map([
+  [480, "http"],
+  [bitswap, "transport-bitswap"],
+  [graphsync, "transport-graphsync-filecoinv1"],
+  [2336, "transport-ipfs-gateway-http"],
+  [2338, "transport-filecoin-piece-acl"],
+  [2352, "transport-filecoin-piece-http"]
+]);
+function protocolsOf(metadata) {
+  const protocols = [];
+  try {
+    for (const reader = new Reader(metadata); reader.left > 0; ) {
+      const code = reader.uint();
+      protocols.push(names.get(code) ?? `0x${code.toString(16)}`);
+      if (code === graphsync) skipCBOR(reader);
+      else if (mayBeBare.includes(code) && new Reader(metadata.subarray(metadata.length - reader.left)).uint() >= bitswap) continue;
+      else if (code !== bitswap) reader.bytes();
+    }
+  } catch (error) {
+    if (!hasCode(error, "bad-answer")) throw error;
+  }
+  return protocols;
+}
+function skipCBOR(reader) {
+  for (let items = 1; items > 0; items--) {
+    const head2 = reader.byte();
+    const short = head2 & 31;
+    const argument = short < 24 ? short : reader.bigEndian(1 << Math.min(short - 24, 3));
+    switch (head2 >> 5) {
+      case 2:
+      // bytes
+      case 3:
+        reader.fixed(argument);
+        break;
+      case 4:
+        items += argument;
+        break;
+      case 5:
+        items += 2 * argument;
+        break;
+      case 6:
+        items++;
+    }
+  }
+}
 
 // src/providers.ts
 var providersPath = "/hushdex/v1/provider-records";
@@ -752,69 +817,6 @@ function outcomeOf(status, format, entries) {
   const refusal = refusals[status - 1];
   if (refusal === void 0 || entries.length > 0) throw malformed();
   return new HushdexError(refusal);
-}
-
-// src/layout.ts
-var maxLayoutSize = 8 * 2 ** 20;
-function text(value) {
-  return typeof value === "string" ? value : "";
-}
-async function fetchLayout(fetch2, url, signal, heard) {
-  const reply = await request(fetch2, url + layoutPath, { signal }, maxLayoutSize, heard);
-  if (reply.status !== 200) throw statusError(url, reply.status);
-  const layout = await new Response(reply.body).json().catch(() => null);
-  if (typeof layout?.keys !== "number") throw malformed(`is ${url} a find URL? It has no layout`);
-  return { keys: layout.keys, from: { cluster: text(layout.cluster), index: text(layout.index) }, bare: identityIn(reply.headers).cluster === "" };
-}
-
-// src/metadata.ts
-var bitswap = 2304;
-var graphsync = 2320;
-var mayBeBare = [2336, 2352];
-var names = /* @__PURE__ */ new Map([
-  [480, "http"],
-  [bitswap, "transport-bitswap"],
-  [graphsync, "transport-graphsync-filecoinv1"],
-  [2336, "transport-ipfs-gateway-http"],
-  [2338, "transport-filecoin-piece-acl"],
-  [2352, "transport-filecoin-piece-http"]
-]);
-function protocolsOf(metadata) {
-  const protocols = [];
-  try {
-    for (const reader = new Reader(metadata); reader.left > 0; ) {
-      const code = reader.uint();
-      protocols.push(names.get(code) ?? `0x${code.toString(16)}`);
-      if (code === graphsync) skipCBOR(reader);
-      else if (mayBeBare.includes(code) && new Reader(metadata.subarray(metadata.length - reader.left)).uint() >= bitswap) continue;
-      else if (code !== bitswap) reader.bytes();
-    }
-  } catch (error) {
-    if (!hasCode(error, "bad-answer")) throw error;
-  }
-  return protocols;
-}
-function skipCBOR(reader) {
-  for (let items = 1; items > 0; items--) {
-    const head2 = reader.byte();
-    const short = head2 & 31;
-    const argument = short < 24 ? short : reader.bigEndian(1 << Math.min(short - 24, 3));
-    switch (head2 >> 5) {
-      case 2:
-      // bytes
-      case 3:
-        reader.fixed(argument);
-        break;
-      case 4:
-        items += argument;
-        break;
-      case 5:
-        items += 2 * argument;
-        break;
-      case 6:
-        items++;
-    }
-  }
 }
 
 // src/open.ts
@@ -1468,6 +1470,46 @@ var SlowStart = class {
   }
 };
 
+// src/sources.ts
+var Sources = class {
+  #urls;
+  #kinds = /* @__PURE__ */ new Set();
+  /** The URLs that have said what they are. */
+  #heard = /* @__PURE__ */ new Set();
+  constructor(urls) {
+    this.#urls = urls;
+  }
+  /** Takes a response to a request for the layout. */
+  note(url, { status, headers: headers2 }) {
+    const isCopy = headers2.has("Hushdex-Copy");
+    if (!isCopy && status !== 200) return;
+    this.#kinds.add(isCopy ? "copy" : "index");
+    this.#heard.add(url);
+  }
+  /** Set until some URL has said what it is. */
+  get silent() {
+    return this.#heard.size === 0;
+  }
+  /** Set while lookups must wait for some URL's layout. */
+  get unsure() {
+    return this.#urls.length > 1 && this.#kinds.size < 2 && (this.silent || this.#awaited() !== void 0);
+  }
+  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and beside a remote URL any on loopback. */
+  #awaited() {
+    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has("copy") || isLoopback(url) && !this.#urls.every(isLoopback)));
+  }
+  throwIfMixed() {
+    if (this.#kinds.size < 2) return;
+    throw new HushdexError("mixed-indexes", "one is a local copy, and the index itself would get some of the lookups: give only copies, or none");
+  }
+  /** Throws unless lookups may be sent. */
+  check() {
+    this.throwIfMixed();
+    if (!this.unsure) return;
+    throw new HushdexError("unavailable", `no lookup is sent until ${this.#awaited() ?? "a URL"} has said whether it is a local copy`);
+  }
+};
+
 // src/token.ts
 function withToken(fetch2, token, urls) {
   if (!/^hdxr_[A-Z2-7]{52}$/.test(token)) throw new TypeError("the token must be the last line that `hushdex reader add` printed, which starts with hdxr_");
@@ -1527,6 +1569,7 @@ var Hushdex = class {
   #layoutKeys = new Cached(async () => ({ value: await this.#timed((signal) => this.#fetchKeys(signal)), expires: Infinity }));
   #relayPin;
   #tally;
+  #sources;
   #settling = new Cached(async () => ({ value: await this.#askForNames().then(() => true), expires: 0 }));
   #choosing = new Cached(async () => ({ value: true, expires: await this.#chooseURL() ? Infinity : 0 }));
   /** Only direct lookups use it. */
@@ -1564,6 +1607,7 @@ var Hushdex = class {
       this.#relayPin = new Cached(() => this.#timed((signal) => this.#retries.run(() => all.pin(), signal)));
     }
     this.#tally = this.#relays?.tally ?? new Tally(this.#urls, expect);
+    this.#sources = new Sources(this.#urls);
     this.#fetch = relays === void 0 && expect !== void 0 ? leavingOtherIndexes(send, this.#tally) : send;
   }
   /**
@@ -1580,20 +1624,28 @@ var Hushdex = class {
       throwIfAborted(signal);
       begun = performance.now();
       return this.#timed((deadline) => this.#lookUp(query, deadline, begun + this.#timeout)).catch((error) => {
-        if (!hasCode(error, "closed")) this.#tally.throwIfStopped();
+        if (!hasCode(error, "closed")) this.#throwIfStopped();
         throw error;
       });
     }));
     const end = begun + this.#timeout + this.#allowance(begun);
     const left = Math.max(end - performance.now(), 0);
     const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, { signal: deadline, stale: end - left / 2 })), left, () => 0);
-    this.#tally.throwIfStopped();
+    this.#throwIfStopped();
     return records;
   }
   /** Ends the lookups under way, and all later ones, with `closed`. */
   close() {
     this.#closed = true;
     for (const work of this.#underWay) abortWith(work, new HushdexError("closed"));
+  }
+  #throwIfStopped() {
+    this.#tally.throwIfStopped();
+    this.#sources.throwIfMixed();
+  }
+  /** Set while too few of the URLs have said what they lead to. */
+  get #unsure() {
+    return this.#tally.unsure || this.#sources.unsure && !this.#tally.stopped;
   }
   /** Returns how much longer than its timeout work may take that began at some time. */
   #allowance(begun) {
@@ -1621,9 +1673,10 @@ var Hushdex = class {
   }
   async #lookUp(query, signal, end) {
     if (this.#relays === void 0) {
-      if (this.#tally.unsure) await this.#settling.get();
-      else if (this.#tally.expects && this.#urls.length > maxTries) await this.#choosing.get();
+      if (this.#unsure) await this.#settling.get();
       this.#tally.index();
+      this.#sources.check();
+      if (this.#tally.expects && this.#urls.length > maxTries) await this.#choosing.get();
     }
     const askPinned = async (pin) => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end);
     if (this.#pin !== void 0) return askPinned(this.#pin);
@@ -1644,8 +1697,8 @@ var Hushdex = class {
       return ask(url, signal, tries + 1);
     });
     const asking = this.#tally.unheard.map((url) => this.#timed((signal) => ask(url, signal)));
-    await untilEnough(asking, () => !this.#tally.unsure);
-    if (this.#tally.unsure && asking.length === this.#tally.unheard.length) await Promise.all(asking);
+    await untilEnough(asking, () => !this.#unsure);
+    if (this.#sources.silent || this.#tally.unsure && asking.length === this.#tally.unheard.length) await Promise.all(asking);
   }
   /** Prefers the first URL that answers for the expected index, since a lookup's tries do not reach them all. Returns whether any did. */
   async #chooseURL() {
@@ -1788,7 +1841,9 @@ var Hushdex = class {
     }, signal);
   }
   async #layout(url, signal) {
-    const layout = await fetchLayout(this.#fetch, url, signal, this.#noting());
+    const reply = await request(this.#fetch, url + layoutPath, { signal }, maxLayoutSize, this.#noting());
+    this.#sources.note(url, reply);
+    const layout = await layoutIn(url, reply);
     this.#tally.note(url, layout.from);
     if (layout.bare) this.#bare.add(url);
     else this.#bare.delete(url);
