@@ -1,7 +1,7 @@
 // Package catalog orders every change to the index, feeds it to the nodes, and
 // decides when it is published.
 //
-// This package connects the parts, which are in the packages below it. docs/architecture.md lists them.
+// This package connects the parts, which are in the packages below it. internal/README.md lists them.
 // What must survive is in the replicated log. When each lease ends, and how far each
 // node has come, is known only to the present leader, which starts by assuming the worst.
 package catalog

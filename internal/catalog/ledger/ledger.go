@@ -1,7 +1,7 @@
 // Package ledger is the replicated state of ingestion: chains, advertisements, providers, contexts and the operator's policy. The
 // catalog runs a Ledger on every member. Workers and operators reach it through a wire.Client.
 //
-// This package only passes each step, query and restore to the package whose job it is. docs/architecture.md lists those, in the
+// This package only passes each step, query and restore to the package whose job it is. internal/README.md lists those, in the
 // order in which they depend on each other.
 //
 // The ledger is on the ingest side. It holds provider records in plaintext and seals them itself. It sees no content hash but those

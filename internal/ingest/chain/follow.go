@@ -6,7 +6,7 @@
 // simulation can run it unchanged. It keeps nothing that the ledger and the
 // publisher cannot give again.
 //
-// This package only decides whose turn it is. The packages below it do the work, and docs/architecture.md has a map of them.
+// This package only decides whose turn it is. The packages below it do the work, and internal/README.md has a map of them.
 package chain
 
 import (
