@@ -31,7 +31,13 @@ type reader struct {
 	filter *keyFilter
 	// Without it, points serve Get, one for each kind of row, so that each stays in the files where its rows are.
 	points map[rowKind]*pebble.Iterator
+	// gets counts those of each kind, in a view of a cached table. After manyGets, points serve that kind too.
+	gets map[rowKind]int
 }
+
+// manyGets is when a view seems to be listing. Pebble's Get opens each file of level 0 anew, and an iterator keeps them open.
+// But a seek looks in every level, so it would cost reads of the disk in a table that is not cached.
+const manyGets = 16
 
 // A rowKind is the start of a key.
 type rowKind [2]byte
@@ -91,10 +97,14 @@ func (r *reader) pointIterator(key []byte) *pebble.Iterator {
 }
 
 func (r *reader) Get(key []byte) ([]byte, bool) {
-	if r.filter == nil {
-		return r.seek(key)
-	} else if r.filter.lacks(key) {
+	if r.filter.lacks(key) {
 		return nil, false
+	}
+	if r.gets != nil {
+		r.gets[kindOf(key)]++
+	}
+	if r.filter == nil || r.gets[kindOf(key)] > manyGets {
+		return r.seek(key)
 	}
 	value, closer, err := r.from.Get(key) // which, unlike a seek, stops at the first level that has the key
 	if errors.Is(err, pebble.ErrNotFound) {

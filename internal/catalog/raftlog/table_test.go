@@ -2,11 +2,14 @@ package raftlog
 
 import (
 	"bytes"
+	"encoding/binary"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -91,4 +94,56 @@ func TestRecentRowsAreBoundedAndKeepWhatIsRead(t *testing.T) {
 func openTables(cfg Config) (*tables, error) {
 	t := newTables(cfg)
 	return t, t.load(logExtent{last: 1}, func() {})
+}
+
+func filledTable(t testing.TB, files, rows int) (*tables, func(int) []byte) {
+	tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler), CacheSize: 64 << 20})
+	must(err)
+	t.Cleanup(func() { must(tables.close()) })
+	key := func(n int) []byte { return binary.BigEndian.AppendUint32([]byte("lc"), uint32(n)) }
+	tendUntilRest(tables)
+	for file := range max(files, 1) {
+		must(tables.update(func(w *tableWriter) {
+			for n := file; n < rows; n += max(files, 1) {
+				w.Set(key(n), bytes.Repeat(key(n), 20))
+			}
+		}))
+		if files > 0 {
+			tables.flush()
+		}
+	}
+	return tables, key
+}
+
+// countedReader counts the times that Pebble is asked to open the table's files.
+type countedReader struct {
+	pebble.Reader
+	opened int
+}
+
+func (c *countedReader) Get(key []byte) ([]byte, io.Closer, error) {
+	c.opened++
+	return c.Reader.Get(key)
+}
+
+func (c *countedReader) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
+	c.opened++
+	return c.Reader.NewIter(o)
+}
+
+func TestAViewThatListsManyRowsOpensTheFilesAFewTimes(t *testing.T) {
+	const rows = 400
+	tables, key := filledTable(t, 3, rows)
+	must(tables.view(func(r *reader) {
+		counted := &countedReader{Reader: r.from}
+		r.from = counted
+		for n := range 2 * rows {
+			if value, found := r.Get(key(n)); found != (n < rows) || found && !bytes.HasPrefix(value, key(n)) {
+				t.Fatalf("row %d is %v, %t", n, value, found)
+			}
+		}
+		if r.filter == nil || counted.opened > 20 {
+			t.Errorf("the files were opened %d times, with a filter: %t", counted.opened, r.filter != nil)
+		}
+	}))
 }

@@ -321,6 +321,9 @@ func (t *tables) view(read func(*reader)) error {
 		snapshot, filter := g.snapshot()
 		return errors.Join(attempt(func() {
 			r := &reader{from: snapshot, filter: filter}
+			if !t.uncached.Load() {
+				r.gets = map[rowKind]int{}
+			}
 			defer r.close()
 			read(r)
 		}), snapshot.Close())

@@ -133,6 +133,13 @@ func (c *Catalog) BytesRead() int {
 	return c.table.read
 }
 
+// RowsFound returns how many rows the ledger has found by their keys.
+func (c *Catalog) RowsFound() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.table.found
+}
+
 // RangeDeletions returns how many the ledger has made.
 func (c *Catalog) RangeDeletions() int {
 	c.mu.Lock()

@@ -16,8 +16,8 @@ type memTable struct {
 	writes int
 	// rangeDeletions counts those of DeleteRange.
 	rangeDeletions int
-	// read counts the bytes that it has given.
-	read int
+	// read counts the bytes that it has given, and found the rows that Get has.
+	read, found int
 }
 
 func must(err error) {
@@ -33,6 +33,7 @@ func (t *memTable) Get(key []byte) ([]byte, bool) {
 	}
 	defer closer.Close()
 	t.read += len(value)
+	t.found++
 	return bytes.Clone(value), true
 }
 

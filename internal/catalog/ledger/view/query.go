@@ -39,9 +39,9 @@ func Answer(live *rows.State, visible, acknowledged index.Position, data []byte)
 	case over:
 		return nil, errors.New("the rebuild has ended or started again")
 	}
-	addProvider := func(id string) {
-		if s.Provider(peer.ID(id)).Number != 0 {
-			p.Add(providerStatus(s, peer.ID(id), visible, acknowledged))
+	addProvider := func(id peer.ID) {
+		if s.Provider(id).Number != 0 {
+			p.Add(providerStatus(s, id, visible, acknowledged))
 		}
 	}
 	switch q.Kind {
@@ -60,9 +60,9 @@ func Answer(live *rows.State, visible, acknowledged index.Position, data []byte)
 			p.Add(adStatus(s, ad.CID, visible, acknowledged))
 		}
 	case wire.ProviderQuery:
-		addProvider(string(q.Peer))
+		addProvider(q.Peer)
 	case wire.ProvidersQuery:
-		rows.FillPage(s, &p, rows.Key(rows.ProviderSpace), q.After, addProvider)
+		rows.FillWithProviders(s, &p, q.After, addProvider)
 	case wire.PoliciesQuery:
 		rows.FillPage(s, &p, rows.Key(rows.PolicySpace), q.After, func(id string) { p.Add(&wire.Rule{Peer: peer.ID(id), Policy: *s.Policy(peer.ID(id))}) })
 	case wire.ContextsQuery:
@@ -72,9 +72,9 @@ func Answer(live *rows.State, visible, acknowledged index.Position, data []byte)
 	case wire.LeftOutQuery:
 		recovery.ListLeftOut(s, &p, q.After)
 	case wire.SilentQuery:
-		rows.FillPage(s, &p, rows.Key(rows.ProviderSpace), q.After, func(id string) {
-			if presence.Silent(s, peer.ID(id)) {
-				p.Add(&wire.Named{ID: peer.ID(id)})
+		rows.FillWithProviders(s, &p, q.After, func(id peer.ID) {
+			if presence.Silent(s, id) {
+				p.Add(&wire.Named{ID: id})
 			}
 		})
 	case wire.DenialsQuery:
@@ -93,7 +93,7 @@ func Answer(live *rows.State, visible, acknowledged index.Position, data []byte)
 	case wire.DebtsQuery:
 		refetch.ListDebts(s, &p, q.Peer, q.After)
 	case wire.ProviderShortfallsQuery:
-		rows.FillPage(s, &p, rows.Key(rows.ProviderSpace), q.After, func(id string) { p.Add(providerShortfall(s, peer.ID(id))) })
+		rows.FillWithProviders(s, &p, q.After, func(id peer.ID) { p.Add(providerShortfall(s, id)) })
 	case wire.ChainShortfallsQuery:
 		rows.FillPage(s, &p, rows.Key(rows.ContactSpace), q.After, func(id string) { p.Add(chainShortfall(s, peer.ID(id))) })
 	case wire.UnheardQuery:
@@ -103,8 +103,8 @@ func Answer(live *rows.State, visible, acknowledged index.Position, data []byte)
 	case wire.RebuildQuery:
 		p.Add(rebuild.Status(s, q.Peer, visible))
 	case wire.RebuildsQuery:
-		rows.FillPage(s, &p, rows.Key(rows.ProviderSpace), q.After, func(id string) {
-			if status := rebuild.Status(s, peer.ID(id), visible); status.State != "" {
+		rows.FillWithProviders(s, &p, q.After, func(id peer.ID) {
+			if status := rebuild.Status(s, id, visible); status.State != "" {
 				status.Differences = nil
 				p.Add(status)
 			}
