@@ -4,7 +4,6 @@ package admission
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/fade"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -94,9 +94,8 @@ type Queue struct {
 	shortSince time.Duration
 	shortages  map[loop.Addr]Shortage
 	small      control.SmallContexts
-	// pace is the bytes that had been published at paceAt, each fading with its age.
-	pace   float64
-	paceAt time.Duration
+	// pace is the bytes that were lately published.
+	pace fade.Sum
 }
 
 type source struct {
@@ -139,7 +138,7 @@ type Step struct {
 func New(log *logstate.Leader, nodes *session.Table, members Members, logBudget func() int64, updates func(command []byte) bool, takesWorkers func() bool, metrics Metrics) *Queue {
 	q := &Queue{
 		log: log, nodes: nodes, members: members, logBudget: logBudget, updates: updates, takesWorkers: takesWorkers, metrics: metrics,
-		sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{},
+		sources: map[string]*source{}, shortages: map[loop.Addr]Shortage{}, pace: fade.Sum{Window: paceWindow},
 	}
 	if log.Head > log.Published {
 		q.unpublished = int(log.BytesSince(log.Published))
@@ -231,7 +230,7 @@ func (q *Queue) Published() {
 		step := q.admitted[0]
 		q.admitted = q.admitted[1:]
 		q.unpublished, step.source.unpublished = q.unpublished-step.Size, step.source.unpublished-step.Size
-		q.pace, q.paceAt = q.paceNow(now)+float64(step.Size), now
+		q.pace.Add(now, float64(step.Size))
 		q.forgetIfIdle(step.source)
 		q.metrics.AcknowledgeTime.Observe((now - step.receivedAt).Seconds())
 	}
@@ -262,10 +261,6 @@ func (q *Queue) turnAway(reply Reply) {
 	reply(control.Busy, nil)
 }
 
-func (q *Queue) paceNow(now time.Duration) float64 {
-	return q.pace * math.Exp(-float64(now-q.paceAt)/float64(paceWindow))
-}
-
 // Admit proposes held steps, one from each source in turn, while there is room.
 // Workers plan for rules that are in the log, so their steps wait for the first.
 func (q *Queue) Admit() {
@@ -274,7 +269,7 @@ func (q *Queue) Admit() {
 		q.turns = q.turns[1:]
 		bulk, room := !s.held[0].small, s.held[0].room
 		if bulk {
-			room = min(room, max(2*int(q.paceNow(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
+			room = min(room, max(2*int(q.pace.At(q.log.Now())), leastPerGroup*len(q.log.Shards.Groups)))
 		}
 		if s.held[0].role == auth.Ingest && !q.takesWorkers() ||
 			q.lacksDisk(s.held[0].role, s.held[0].hasRuns) || q.updateMustWait(s.held[0].update) || s.held[0].waitsFor(q.members.Overrun()) ||

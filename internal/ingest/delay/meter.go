@@ -2,12 +2,12 @@ package delay
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/fade"
 )
 
 const (
@@ -75,9 +75,6 @@ func (r *replies) failedShare() float64 {
 	return r.failed / (r.served + r.failed)
 }
 
-// fading returns the share of its weight that something keeps over a time.
-func fading(over time.Duration) float64 { return math.Exp(-float64(over) / float64(memory)) }
-
 type meterKey struct{}
 
 // With returns a context in which OnIndex marks the waits of m's chain.
@@ -117,7 +114,7 @@ func (m *Meter) Replied(now time.Time, took time.Duration, failed bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.replies
-	kept := fading(max(now.Sub(r.at), 0))
+	kept := fade.Kept(max(now.Sub(r.at), 0), memory)
 	r.served, r.failed, r.seconds, r.at = r.served*kept, r.failed*kept, r.seconds*kept, now
 	if failed {
 		r.failed++
@@ -207,7 +204,7 @@ func (m *Meter) sample(now time.Time, elapsed time.Duration, acknowledged index.
 	if m.history.note(now, m.lag()); m.began.IsZero() {
 		return
 	}
-	kept := fading(elapsed)
+	kept := fade.Kept(elapsed, memory)
 	m.indexTime, m.publisherTime = m.indexTime*kept, m.publisherTime*kept
 	switch {
 	case m.blocked != "":

@@ -5,12 +5,12 @@
 package outbox
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/platform/fade"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -36,9 +36,9 @@ type Outbox struct {
 	// served is what a source that always waited would have sent, if all that wait had equal shares.
 	served   int64
 	underWay int
-	// pace is the bytes that had been committed at paceAt, each fading with its age.
-	pace   float64
-	paceAt time.Time
+	// pace is the bytes that were lately committed. Its clock is the time since made.
+	pace fade.Sum
+	made time.Time
 }
 
 type source struct {
@@ -58,7 +58,7 @@ type waiting struct {
 
 // New returns an Outbox for one of so many workers.
 func New(catalog wire.Callbacks, workers func() int) *Outbox {
-	return &Outbox{Callbacks: catalog, workers: workers}
+	return &Outbox{Callbacks: catalog, workers: workers, pace: fade.Sum{Window: paceWindow}, made: time.Now()}
 }
 
 // Commit implements wire.Callbacks.
@@ -89,7 +89,7 @@ func (o *Outbox) ended(from string, charge int, failed bool) {
 		// The source's later steps build on it. And the others' chains must soon learn that the catalog takes nothing, and not one at a time.
 		o.turnAway(func(s *source) bool { return s.name == from || now.Sub(s.steps[0].since) >= control.MaxHold })
 	} else {
-		o.pace, o.paceAt = o.paceNow(now)+float64(charge), now
+		o.pace.Add(now.Sub(o.made), float64(charge))
 	}
 	o.sendWhatFits()
 }
@@ -106,7 +106,7 @@ func (o *Outbox) line(s *source) {
 }
 
 func (o *Outbox) sendWhatFits() {
-	window := min(leastWindow+int(o.paceNow(time.Now())), allWindows/max(o.workers(), 1))
+	window := min(leastWindow+int(o.pace.At(time.Since(o.made))), allWindows/max(o.workers(), 1))
 	for len(o.turns) > 0 && (o.underWay == 0 || o.underWay+o.turns[0].steps[0].charge <= window) {
 		s := o.turns[0]
 		name, w := s.name, s.steps[0]
@@ -135,8 +135,4 @@ func (o *Outbox) turnAway(which func(*source) bool) {
 		}
 		return true
 	})
-}
-
-func (o *Outbox) paceNow(now time.Time) float64 {
-	return o.pace * math.Exp(-now.Sub(o.paceAt).Seconds()/paceWindow.Seconds())
 }
