@@ -129,7 +129,6 @@ Thinly tested:
 - The copy's fault test resumes its audit after a refusal, so it would pass a copy that goes on refusing now and then.
 - No copy has run with a changed wall clock, or from a real cluster of over 134 million entries.
 - The relay's shared copy has not been through a restore that loses changes.
-- `recovery.Behind` in the ledger still compares the text of a message.
 - Only `TestALocalCopyDropsWhatARollbackOfTheWholeClusterHasUndone` shows that a copy states its own position after a rollback, and only when the new log is still the shorter.
 
 ## Since keys, settings and compact rows
@@ -137,12 +136,10 @@ Thinly tested:
 Seen, and not fixed:
 
 - In a rolling restart, stopping the second zone of nodes 10 s after the first was back [refused some lookups](upgrade-on-machines.md#the-upgrade). `can-stop` knows nothing of cold caches.
-- **The leader's queries about providers have become dearer.** Under the race detector, `TestBenchmarksShareAFolder` with 420 providers failed six runs of seven, since `/providers` took over 5 s after a few restarts. 292cd116 passed three of three. In a profile, 70% was the stack trace that Pebble takes in such builds for each file that it reads, and compact rows add reads (`history.peersOf`). The flush before each filling of the filter may add files too. We did not isolate the cause, or time the query in a plain build. One wait of 30 s in the lab did not help. The test now has 42 providers under the race detector, and 420 otherwise.
-- Status says `Healthy` beside a follower that lags, or whose archive is not mounted. Only `can-stop` notices.
 - A preview of a move misses the entries that nodes have not flushed, for some seconds after a burst.
-- A password in `--url` is logged. `--check` passes a `--mesh` that equals `--listen`.
 - `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. The generator does not expect a rebuild to ask for `--accept`. One refusal by `catalog open` was not traced.
 - A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time. From reading, IPNI's `/metadata` retries past a cap.
+- `TestADamagedCopyOfTheEntriesIsFoundAndReplaced` failed once on busy cores. A newer copy had replaced the damaged one before the second `verify`, which then passed.
 - Announces of several KiB can starve each other at a far catalog.
 - `chains/deletion-cases` once failed all 23 cases on an overloaded machine, as if its whole cluster had ended. It held in four further runs, and the cause is unknown.
 - An empty member that is still copying votes, though only for a log as new as those that it has surveyed. ab2859b0 does the same.

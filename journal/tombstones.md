@@ -33,6 +33,7 @@ Only the last was built. [An earlier entry](removed-metadata.md) turned it down 
 |---|---|
 | Removals wait until earlier tombstones expire | Built, and no bound works: see below. |
 | Refuse `/encrypted/` | A disk can stay that full for weeks. |
+| A restarted node fails `/metadata` for an unknown alias | The reader takes an error for a removal too, so it would miss the same content. |
 | Leave a tombstone only if the provider has lately added something | The provider that has just filled the disk is the one that removes. And content can move between providers, so any provider's addition would have to count. Additions and removals would then take turns of 70 s. |
 | Fall back to the nodes' memory | Chosen. It is no worse than before. |
 

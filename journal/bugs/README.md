@@ -55,6 +55,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [command-serves-others-replacements](command-serves-others-replacements.md) | Beside a busy service, `publish` timed out although its content was listed. |
 | [command-waits-for-hot-context](command-waits-for-hot-context.md) | `publish` times out beside a context that is replaced all the time. |
 | [conversion-misses-crowded-bucket](conversion-misses-crowded-bucket.md) | A conversion to small contexts could grow a crowded bucket to 80 MB. |
+| [copy-beside-the-index](copy-beside-the-index.md) | A reader that was given a local copy also sent lookups to the index. |
 | [copy-lacks-parts](copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
 | [copy-of-records-fails-lookups](copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
 | [copy-offers-http2](copy-offers-http2.md) | A local copy could not follow an exporter or cache over HTTPS. |
@@ -184,6 +185,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [link-to-bare-mount-takes-copy](link-to-bare-mount-takes-copy.md) | A copy went into a bare mount point that a top-level link led to. |
 | [list-forgets-gap](list-forgets-gap.md) | Moving content vanished while a list was applied. |
 | [list-repeats-what-it-passed](list-repeats-what-it-passed.md) | A mirror's list never skipped missing entries, and held up its provider. |
+| [listing-reopens-files](listing-reopens-files.md) | Listing providers opened the table's files for every row. |
 | [lists-read-wrong-part](lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
 | [log-outgrows-retention](log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
 | [lone-relay-ends-known-mix](lone-relay-ends-known-mix.md) | A reader forgot a mix of indexes when one of its two relays stopped. |
