@@ -536,7 +536,7 @@ func TestClientPullsInNoServerCode(t *testing.T) {
 		own, ours := strings.CutPrefix(dependency, "github.com/hushdex/hushdex/internal/")
 		heavy := slices.ContainsFunc([]string{"pebble", "raft", "prometheus", "fasthttp", "go-libipni", "libp2p/p2p", "cobra"},
 			func(name string) bool { return strings.Contains(dependency, name) })
-		if heavy || ours && !slices.Contains([]string{"access/bearer", "platform/codec", "platform/yield", "index/envelope", "index", "seal", "proto/lookup", "records", "records/shared", "route", "ohttp", "ohttp/x25519", "stream", "platform/dial", "platform/proxy", "platform/socket", "platform/spacing", "platform/race"}, own) {
+		if heavy || ours && !slices.Contains([]string{"access/bearer", "platform/codec", "platform/yield", "index/envelope", "index", "seal", "proto/lookup", "records", "records/shared", "route", "ohttp", "ohttp/x25519", "stream", "platform/dial", "platform/proxy", "platform/socket", "platform/spacing", "platform/race", "platform/redact"}, own) {
 			t.Errorf("the client imports %s", dependency)
 		}
 	}
