@@ -4,4 +4,4 @@ export function unavailable(): never {
   throw new TypeError('this file makes only direct lookups: for a relay, use the package hushdex, or its dist/hushdex.bundle.js')
 }
 
-export { unavailable as checkHop, unavailable as fetchPin, unavailable as fromEmoji, unavailable as seal, unavailable as unseal, unavailable as withRelayPin }
+export { unavailable as checkHop, unavailable as fetchPin, unavailable as fromEmoji, unavailable as encapsulate, unavailable as decapsulate, unavailable as withRelayPin }

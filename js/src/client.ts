@@ -15,7 +15,7 @@ import {
 import { type Holding, ProviderCopy, maxProvidersSize, providersPath, recordsType } from './providers.js'
 import { RelayLink } from './relay-link.js'
 import { RelayTries } from './relay-tries.js'
-import { checkHop, seal, withRelayPin } from './relay.js'
+import { checkHop, encapsulate, withRelayPin } from './relay.js'
 import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SlowStart } from './slow-start.js'
@@ -321,7 +321,7 @@ export class Hushdex {
       const { relay, from, bucket } = await new RelayTries(relays, this.#relayLink, {
         since,
         end,
-        seal: () => seal(pin, lookup),
+        encapsulate: () => encapsulate(pin, lookup),
         post: (url, init, heard) => request(this.#fetch, url, { ...init, signal: requests.signal }, maxResponseSize, this.#noting(heard)),
         take: (via, reply) => ({ relay: via, from: identityIn(reply.headers), bucket: this.#bucketOf(via.url, reply) }),
       }).run(signal)

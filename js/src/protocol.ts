@@ -6,7 +6,7 @@ export const lookupPath = '/hushdex/v1/lookup'
 export const layoutPath = '/hushdex/v1/layout'
 export const lookupType = 'application/vnd.hushdex.lookup'
 export const keyBits = 96
-/** Holds a frame of the largest size, padded and sealed. */
+/** Holds a frame of the largest size, padded and encapsulated. */
 export const maxResponseSize = 32 * 2 ** 20 + 32
 
 const version = 1

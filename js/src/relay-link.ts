@@ -3,7 +3,7 @@ import { type Fetch, request } from './http.js'
 import { Lag } from './lag.js'
 import { hedgeAfterMs } from './retries.js'
 
-/** Holds a sealed response of the smallest size. */
+/** Holds an encapsulated response of the smallest size. */
 export const usualResponseSize = 17 * 1024
 /** Ask `hushdex relay` for a response to OPTIONS that is as long as a usual answer. */
 export const linkTestHeaders = { 'Hushdex-Link-Test': '1' }

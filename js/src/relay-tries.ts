@@ -2,7 +2,7 @@ import { abortable } from './async.js'
 import { HushdexError, hasCode } from './errors.js'
 import type { Reply } from './http.js'
 import type { RelayLink } from './relay-link.js'
-import { type Sealed, unseal } from './relay.js'
+import { type Encapsulated, decapsulate } from './relay.js'
 import { type Relay, type Relays, retriesHeader } from './relays.js'
 import { hedgeAfterMs, lookEveryMs, maxTries } from './retries.js'
 
@@ -14,17 +14,17 @@ export interface RelayedLookup<T> {
   /** When it began to wait, and when its own timeout ends. */
   since: number
   end: number
-  seal: () => Promise<Sealed>
+  encapsulate: () => Promise<Encapsulated>
   /** Makes a request, and calls `heard` as its response arrives. */
   post: (url: string, init: RequestInit, heard: () => void) => Promise<Reply>
-  /** Reads the reply that was sealed, and may fail as a try does. */
+  /** Reads the reply that was encapsulated, and may fail as a try does. */
   take: (relay: Relay, reply: Reply) => T
 }
 
 /** The lookup as it goes to one relay. No front answers the same one twice. */
-interface Sealing {
+interface Encapsulation {
   relay: Relay
-  sealed: Promise<Sealed>
+  encapsulated: Promise<Encapsulated>
 }
 
 /**
@@ -32,12 +32,12 @@ interface Sealing {
  *
  * The index sees when each try comes. If it could move one lookup's tries by how it answers another, it would learn that both
  * are one reader's. So the relay repeats what the index has failed, and a lookup that is late goes to the same relay
- * as the same bytes, which that passes on once. It is sealed anew only if the relay is lost, has not passed it on, or is plain.
+ * as the same bytes, which that passes on once. It is encapsulated anew only if the relay is lost, has not passed it on, or is plain.
  */
 export class RelayTries<T> {
   readonly #order: Relay[]
-  #newest: Sealing | undefined
-  #sealings = 0
+  #newest: Encapsulation | undefined
+  #encapsulations = 0
   /** The conditions of the relays that were yet to be tried at the first silence, so that frozen ones are waited for together. */
   #others: Map<Relay, Promise<{ lost: boolean }>> | undefined
   /** The tries that may still begin, and those that have not ended. */
@@ -56,7 +56,7 @@ export class RelayTries<T> {
   run(signal: AbortSignal): Promise<T> {
     const result = new Promise<T>((resolve, reject) => {
       [this.#resolve, this.#reject] = [resolve, reject]
-      this.#sealAnew()
+      this.#encapsulateAnew()
       this.#endIfIdle()
     })
     return abortable(result, signal).finally(() => {
@@ -66,19 +66,19 @@ export class RelayTries<T> {
   }
 
   /** Starts a try at the next relay, if there may be one. */
-  #sealAnew(): void {
-    const relay = this.#order[this.#sealings % this.#order.length]
+  #encapsulateAnew(): void {
+    const relay = this.#order[this.#encapsulations % this.#order.length]
     if (relay === undefined || !this.#mayTry(0)) return
-    this.#sealings++
-    this.#newest = { relay, sealed: this.lookup.seal() }
+    this.#encapsulations++
+    this.#newest = { relay, encapsulated: this.lookup.encapsulate() }
     this.#start(this.#newest, false)
     this.#leaveIfLost(this.#newest, this.#others?.get(relay))
     this.#others?.delete(relay)
   }
 
-  #leaveIfLost(sealing: Sealing, condition?: Promise<{ lost: boolean }>): void {
+  #leaveIfLost(encapsulation: Encapsulation, condition?: Promise<{ lost: boolean }>): void {
     void condition?.then(({ lost }) => {
-      if (lost && this.#newest === sealing) this.#sealAnew()
+      if (lost && this.#newest === encapsulation) this.#encapsulateAnew()
     })
   }
 
@@ -86,13 +86,13 @@ export class RelayTries<T> {
     return this.#left > spare && this.link.admitsTry(this.lookup.end)
   }
 
-  #start(sealing: Sealing, isCopy: boolean): void {
+  #start(encapsulation: Encapsulation, isCopy: boolean): void {
     this.#left--
     this.#pending++
     this.#lookIn(hedgeAfterMs)
-    void this.#try(sealing, isCopy).then((again) => {
+    void this.#try(encapsulation, isCopy).then((again) => {
       this.#pending--
-      if (again) this.#sealAnew()
+      if (again) this.#encapsulateAnew()
       this.#endIfIdle()
     }, this.#reject)
   }
@@ -101,17 +101,17 @@ export class RelayTries<T> {
     if (this.#pending === 0) this.#reject(this.#failure)
   }
 
-  /** Returns whether to seal the lookup anew, and throws if it has failed for good. */
-  async #try({ relay, sealed: sealing }: Sealing, isCopy: boolean): Promise<boolean> {
-    const sealed = await sealing
+  /** Returns whether to encapsulate the lookup anew, and throws if it has failed for good. */
+  async #try({ relay, encapsulated: pending }: Encapsulation, isCopy: boolean): Promise<boolean> {
+    const encapsulated = await pending
     let outer: Reply | undefined
     try {
-      outer = await this.lookup.post(relay.url, { method: 'POST', headers, body: sealed.body }, () => {
+      outer = await this.lookup.post(relay.url, { method: 'POST', headers, body: encapsulated.body }, () => {
         relay.heardAt = performance.now()
         this.#lookIn(hedgeAfterMs)
       })
       const answersAnotherTry = outer.status === 409 && outer.headers.has(retriesHeader)
-      if (!answersAnotherTry) this.#resolve(this.lookup.take(relay, await unseal(relay.url, sealed, outer)))
+      if (!answersAnotherTry) this.#resolve(this.lookup.take(relay, await decapsulate(relay.url, encapsulated, outer)))
       return false
     } catch (error) {
       if (outer?.headers.has(retriesHeader) === true || !hasCode(error, 'unavailable', 'stale-pin')) throw error
@@ -135,8 +135,8 @@ export class RelayTries<T> {
     }
     this.relays.suspect(late.relay)
     this.#leaveIfLost(late, this.relays.examine(late.relay))
-    this.#others ??= new Map(this.#order.slice(this.#sealings, -1).map((relay) => [relay, this.relays.examine(relay)]))
-    if (late.relay.plain === true) this.#sealAnew()
-    else if (this.#mayTry(Math.max(this.#order.length - this.#sealings, 0))) this.#start(late, true)
+    this.#others ??= new Map(this.#order.slice(this.#encapsulations, -1).map((relay) => [relay, this.relays.examine(relay)]))
+    if (late.relay.plain === true) this.#encapsulateAnew()
+    else if (this.#mayTry(Math.max(this.#order.length - this.#encapsulations, 0))) this.#start(late, true)
   }
 }

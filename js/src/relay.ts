@@ -1,4 +1,4 @@
-// Oblivious HTTP (RFC 9458). Before sealing, a request is the same as the Go client's, byte for byte.
+// Oblivious HTTP (RFC 9458). Before encapsulation, a request is the same as the Go client's, byte for byte.
 import { KEM_DHKEM_X25519_HKDF_SHA256 } from '@panva/hpke-noble'
 import { BHttpDecoder } from 'bhttp-ts'
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256 } from 'hpke'
@@ -33,20 +33,20 @@ function binaryRequest(lookup: Bytes): Bytes {
   return padded(concat([0], ...control, [0, lookup.length], lookup), paddedRequestSize)
 }
 
-/** Refuses plain HTTP beyond loopback. A relay passes sealed bytes on unchanged, so whoever sees them on both hops knows who asked. */
+/** Refuses plain HTTP beyond loopback. A relay passes encapsulated bytes on unchanged, so whoever sees them on both hops knows who asked. */
 export function checkHop(relay: string): void {
   if (isExposed(relay)) {
     throw new TypeError(`${relay}: plain HTTP would let an observer match sealed requests across the relay: use https, or set allowPlainHttp`)
   }
 }
 
-/** A sealed lookup, and how to open its response. */
-export interface Sealed {
+/** An encapsulated lookup, and how to open its response. */
+export interface Encapsulated {
   body: Bytes
   open: (response: Bytes) => Promise<Uint8Array>
 }
 
-export async function seal(pin: Pin, lookup: Bytes): Promise<Sealed> {
+export async function encapsulate(pin: Pin, lookup: Bytes): Promise<Encapsulated> {
   // The identifiers are those of X25519, and of HKDF-SHA256 with AES-128-GCM.
   const key = KeyConfig.parse(concat([pin.keyId, 0, 0x20], pin.publicKey, [0, 4, 0, 1, 0, 1]))
   const { encapsulatedRequest, context } = await new OHTTPClient(suite(), key, { maxMessageSize: maxResponseSize })
@@ -57,14 +57,14 @@ export async function seal(pin: Pin, lookup: Bytes): Promise<Sealed> {
   return { body: encapsulatedRequest, open: (response) => context.decryptResponse(response) }
 }
 
-/** Returns the reply that is sealed in a relay's. */
-export async function unseal(relay: string, sealed: Sealed, outer: Reply): Promise<Reply> {
+/** Returns the reply that is encapsulated in a relay's. */
+export async function decapsulate(relay: string, encapsulated: Encapsulated, outer: Reply): Promise<Reply> {
   if (outer.status !== 200) {
     throw isKeyProblem(outer.body) ? new HushdexError('stale-pin') : statusError(relay, outer.status)
   }
   if (outer.type !== 'message/ohttp-res') throw new HushdexError('unavailable', `${relay} is not an Oblivious HTTP relay`)
   try {
-    return await read(new BHttpDecoder().decodeResponse(await sealed.open(outer.body)), maxResponseSize)
+    return await read(new BHttpDecoder().decodeResponse(await encapsulated.open(outer.body)), maxResponseSize)
   } catch (cause) {
     throw new HushdexError('bad-answer', 'the sealed response does not open', { cause })
   }

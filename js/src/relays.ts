@@ -141,13 +141,13 @@ export class Relays {
   }
 
   /**
-   * Throws unless a sealed answer that came through a relay is of the reader's index.
+   * Throws unless an encapsulated answer that came through a relay is of the reader's index.
    *
    * The index chooses the name in each answer, and could know a reader by what that does to its requests. So this comes after
    * the lookup's last try, and sends nothing that the index can see. A reader that it stops still sends its lookups.
    */
-  async admit(relay: Relay, sealed: Identity): Promise<void> {
-    const from = nameOf(sealed) === '' ? await this.#ownWord(relay) : sealed // its server may be too old to name the index there
+  async admit(relay: Relay, encapsulated: Identity): Promise<void> {
+    const from = nameOf(encapsulated) === '' ? await this.#ownWord(relay) : encapsulated // its server may be too old to name the index there
     if (nameOf(from) === '') {
       if (!this.tally.expects) return
       throw new HushdexError('unavailable', `neither the answer nor the relay ${relay.url} names the index: upgrade either, or expect no name`)

@@ -1248,13 +1248,13 @@ var Relays = class {
     }
   }
   /**
-   * Throws unless a sealed answer that came through a relay is of the reader's index.
+   * Throws unless an encapsulated answer that came through a relay is of the reader's index.
    *
    * The index chooses the name in each answer, and could know a reader by what that does to its requests. So this comes after
    * the lookup's last try, and sends nothing that the index can see. A reader that it stops still sends its lookups.
    */
-  async admit(relay, sealed) {
-    const from = nameOf(sealed) === "" ? await this.#ownWord(relay) : sealed;
+  async admit(relay, encapsulated) {
+    const from = nameOf(encapsulated) === "" ? await this.#ownWord(relay) : encapsulated;
     if (nameOf(from) === "") {
       if (!this.tally.expects) return;
       throw new HushdexError("unavailable", `neither the answer nor the relay ${relay.url} names the index: upgrade either, or expect no name`);
@@ -1330,7 +1330,7 @@ var RelayTries = class {
   lookup;
   #order;
   #newest;
-  #sealings = 0;
+  #encapsulations = 0;
   /** The conditions of the relays that were yet to be tried at the first silence, so that frozen ones are waited for together. */
   #others;
   /** The tries that may still begin, and those that have not ended. */
@@ -1343,7 +1343,7 @@ var RelayTries = class {
   run(signal) {
     const result = new Promise((resolve, reject) => {
       [this.#resolve, this.#reject] = [resolve, reject];
-      this.#sealAnew();
+      this.#encapsulateAnew();
       this.#endIfIdle();
     });
     return abortable(result, signal).finally(() => {
@@ -1352,47 +1352,47 @@ var RelayTries = class {
     });
   }
   /** Starts a try at the next relay, if there may be one. */
-  #sealAnew() {
-    const relay = this.#order[this.#sealings % this.#order.length];
+  #encapsulateAnew() {
+    const relay = this.#order[this.#encapsulations % this.#order.length];
     if (relay === void 0 || !this.#mayTry(0)) return;
-    this.#sealings++;
-    this.#newest = { relay, sealed: this.lookup.seal() };
+    this.#encapsulations++;
+    this.#newest = { relay, encapsulated: this.lookup.encapsulate() };
     this.#start(this.#newest, false);
     this.#leaveIfLost(this.#newest, this.#others?.get(relay));
     this.#others?.delete(relay);
   }
-  #leaveIfLost(sealing, condition) {
+  #leaveIfLost(encapsulation, condition) {
     void condition?.then(({ lost }) => {
-      if (lost && this.#newest === sealing) this.#sealAnew();
+      if (lost && this.#newest === encapsulation) this.#encapsulateAnew();
     });
   }
   #mayTry(spare) {
     return this.#left > spare && this.link.admitsTry(this.lookup.end);
   }
-  #start(sealing, isCopy) {
+  #start(encapsulation, isCopy) {
     this.#left--;
     this.#pending++;
     this.#lookIn(hedgeAfterMs);
-    void this.#try(sealing, isCopy).then((again) => {
+    void this.#try(encapsulation, isCopy).then((again) => {
       this.#pending--;
-      if (again) this.#sealAnew();
+      if (again) this.#encapsulateAnew();
       this.#endIfIdle();
     }, this.#reject);
   }
   #endIfIdle() {
     if (this.#pending === 0) this.#reject(this.#failure);
   }
-  /** Returns whether to seal the lookup anew, and throws if it has failed for good. */
-  async #try({ relay, sealed: sealing }, isCopy) {
-    const sealed = await sealing;
+  /** Returns whether to encapsulate the lookup anew, and throws if it has failed for good. */
+  async #try({ relay, encapsulated: pending }, isCopy) {
+    const encapsulated = await pending;
     let outer;
     try {
-      outer = await this.lookup.post(relay.url, { method: "POST", headers, body: sealed.body }, () => {
+      outer = await this.lookup.post(relay.url, { method: "POST", headers, body: encapsulated.body }, () => {
         relay.heardAt = performance.now();
         this.#lookIn(hedgeAfterMs);
       });
       const answersAnotherTry = outer.status === 409 && outer.headers.has(retriesHeader);
-      if (!answersAnotherTry) this.#resolve(this.lookup.take(relay, await unavailable(relay.url, sealed, outer)));
+      if (!answersAnotherTry) this.#resolve(this.lookup.take(relay, await unavailable(relay.url, encapsulated, outer)));
       return false;
     } catch (error) {
       if (outer?.headers.has(retriesHeader) === true || !hasCode(error, "unavailable", "stale-pin")) throw error;
@@ -1414,9 +1414,9 @@ var RelayTries = class {
     }
     this.relays.suspect(late.relay);
     this.#leaveIfLost(late, this.relays.examine(late.relay));
-    this.#others ??= new Map(this.#order.slice(this.#sealings, -1).map((relay) => [relay, this.relays.examine(relay)]));
-    if (late.relay.plain === true) this.#sealAnew();
-    else if (this.#mayTry(Math.max(this.#order.length - this.#sealings, 0))) this.#start(late, true);
+    this.#others ??= new Map(this.#order.slice(this.#encapsulations, -1).map((relay) => [relay, this.relays.examine(relay)]));
+    if (late.relay.plain === true) this.#encapsulateAnew();
+    else if (this.#mayTry(Math.max(this.#order.length - this.#encapsulations, 0))) this.#start(late, true);
   }
 };
 
@@ -1763,7 +1763,7 @@ var Hushdex = class {
       const { relay, from, bucket } = await new RelayTries(relays, this.#relayLink, {
         since: since2,
         end,
-        seal: () => unavailable(pin, lookup),
+        encapsulate: () => unavailable(pin, lookup),
         post: (url, init, heard) => request(this.#fetch, url, { ...init, signal: requests.signal }, maxResponseSize, this.#noting(heard)),
         take: (via, reply) => ({ relay: via, from: identityIn(reply.headers), bucket: this.#bucketOf(via.url, reply) })
       }).run(signal);
