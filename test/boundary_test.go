@@ -35,7 +35,7 @@ func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
 	mayHavePlaintext := []string{"catalog", "ingest", "lab", "outside", "proto", "seal", "sim", "synth", "tools"}
 	readSide := []string{"internal/proto/lookup", "internal/proto/replication", "internal/tools/relay"}
 	for _, folder := range must(os.ReadDir("../internal")) {
-		if !slices.Contains(mayHavePlaintext, folder.Name()) {
+		if folder.IsDir() && !slices.Contains(mayHavePlaintext, folder.Name()) {
 			readSide = append(readSide, "internal/"+folder.Name()+"/...")
 		}
 	}
