@@ -234,6 +234,13 @@ class World:
                 self.c.admin("provider", "reset", "--cancel", id, check=False)
             self.model.rebuilt.clear()
             self.note("declined")
+        elif "it has read a waiting chain first" in said and stats["reindex"] and self.pub.earlier and self.log.count("reordered") < 3:
+            # The order came while a new chain waited for its place. That chain is the newer one, and settle has said so since.
+            for id in ids:
+                self.c.admin("provider", "reset", "--cancel", id, check=False)
+            self.rebuild = self.c.forget(*ids), ids
+            self.note("reordered")
+            return False
         elif F & {"faults", "silence", "reindex"} and self.log.count("again") < 30:
             # A deletion or a reindex discards a rebuild, and a fault may end the command.
             self.log.append("again")
