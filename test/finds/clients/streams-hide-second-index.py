@@ -2,7 +2,8 @@
 # Shows that a gateway (the Go client) whose one URL is a TCP balancer with two indexes behind it goes on saying "nobody has it" for
 # acknowledged content, although it has seen the URL answer for both in turn: what a WebSocket's opening says is not counted.
 # The balancer gives connections to staging and production in turn. One reader asks, a lookup at a time. Answers count only from 2 s after
-# the gateway has been sent staging's mark, production's, and staging's again. CONTROL=1 has two nodes of production behind the balancer.
+# the gateway has been sent staging's mark, production's, and staging's again. If it never connects after the second mark, they count from 2 s
+# after that one. CONTROL=1 has two nodes of production behind the balancer.
 from clients import *
 import collections
 import itertools
@@ -38,9 +39,9 @@ class Balancer:
         except OSError:
             pass
 
-    def went_back_at(self):
+    def changed_at(self, nth):
         changes = [next(same)[0] for _, same in itertools.groupby(list(self.marks), lambda m: m[2])]
-        return changes[2] if len(changes) > 2 else None
+        return changes[nth] if len(changes) > nth else None
 
 
 def test():
@@ -51,11 +52,13 @@ def test():
     publish_as(staging, "bob", "trial", [cid_of("staging %d" % i) for i in range(20000)])
     balancer = Balancer(PORT + 80, [production.find_urls[1] if CONTROL else staging.find_urls[0], production.find_urls[0]])
     gateway = start_proxy(w, "gateway", PORT + 81, "--index", balancer.url)
-    start, seen, last = time.time(), collections.Counter(), 0
+    start, seen, since_second, last = time.time(), collections.Counter(), collections.Counter(), 0
     for cid in itertools.cycle(ours):
-        began, back = time.time(), start if CONTROL else balancer.went_back_at()
+        began, back = time.time(), start if CONTROL else balancer.changed_at(2)
         status, body = request(gateway + "/routing/v1/providers/" + cid)
         answer = "HTTP %d" % status if status != 200 else "found" if json.loads(body)["Providers"] else "nobody"
+        if (second := balancer.changed_at(1)) and began > second + 2:
+            since_second[answer] += 1
         if back and began > back + 2:
             seen[answer] += 1
             last = began - back if answer == "nobody" else last
@@ -63,6 +66,8 @@ def test():
             break
         time.sleep(float(os.environ.get("PAUSE", "0.005")))
     print("connections' first responses:", [(round(at - start, 1), status, mark[:4]) for at, status, mark in balancer.marks][:30])
+    if len(balancer.marks) == 2 and since_second:
+        return since_second["nobody"] > 0, "the gateway kept to its first two connections, and then gave %s" % dict(since_second)
     if not seen:
         raise SetupFailed("the URL never went back to an index")
     return seen["nobody"] > 0, 'after the URL went back: %s; the last "nobody" %.0f s after' % (dict(seen), last)
