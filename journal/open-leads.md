@@ -118,7 +118,6 @@ All are from reading.
 Seen, and not fixed:
 
 - In the read path's simulation, a gateway at 200 lookups a second, beside a flood on nodes with a CPU quota, has up to 107 of 1,800 lookups fail. d7baff1d does the same. The test uses 100 a second, and passes.
-- `chains/random-chains SEED=11 SECS=50` fails its world 11003 in about half of its runs, as on d7baff1d. `reset --forget` asks for `--accept` after a handover, which the generator does not expect. We do not know which of the two is wrong.
 - The lab's `flip-node` and `smear-node` can damage a node that has no store file yet, and then fail.
 - A step of `lookup-cold` that falls behind stays behind for seconds. [The causes are known](rounds-by-load.md#why-a-step-stays-behind), and one of three is removed.
 - Apps that hold the providers cost the nodes behind a front about a tenth more, although their work is the same.
@@ -137,7 +136,7 @@ Seen, and not fixed:
 
 - In a rolling restart, stopping the second zone of nodes 10 s after the first was back [refused some lookups](upgrade-on-machines.md#the-upgrade). `can-stop` knows nothing of cold caches.
 - A preview of a move misses the entries that nodes have not flushed, for some seconds after a burst.
-- `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. The generator does not expect a rebuild to ask for `--accept`. One refusal by `catalog open` was not traced.
+- `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. A rebuild asked for `--accept`, and one refusal by `catalog open` was not traced. At 299ca18c three runs held. With seed 11 the same symptom was the generator's fault, and is mended: it ordered a rebuild while a new chain waited for its order, which means that the chain is the older one. We do not know that seed 72 had that cause.
 - A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time. From reading, IPNI's `/metadata` retries past a cap.
 - `TestADamagedCopyOfTheEntriesIsFoundAndReplaced` failed once on busy cores. A newer copy had replaced the damaged one before the second `verify`, which then passed.
 - Announces of several KiB can starve each other at a far catalog.

@@ -60,14 +60,14 @@ def watch_memory(p: Process, cap_mib: int) -> dict[str, int]:
     return seen
 
 
-def announce_body(key, head, addrs):
+def announce_body(key: Key, head: Cid, addrs: Sequence[bytes]) -> bytes:
     return cbor([head, [with_peer(a, key) for a in addrs], b""])
 
 
 class RawPublisher:
     """Serves one signed chain. hook(handler, name) may answer a request itself, and then returns True."""
 
-    def __init__(self, port, key=None, host="127.0.0.1"):
+    def __init__(self, port: int, key: Key | None = None, host: str = "127.0.0.1") -> None:
         self.key, self.port, self.host = key or Key(), port, host
         self.blocks, self.head, self.hook, self.asked = {}, None, None, []
         outer = self
@@ -75,7 +75,7 @@ class RawPublisher:
         class Handler(QuietHandler):
             disable_nagle_algorithm = True
 
-            def do_GET(self):
+            def do_GET(self) -> None:
                 name = self.path.split("?")[0].rsplit("/", 1)[-1]
                 outer.asked.append(self.path)
                 if not (outer.hook and outer.hook(self, name)):
@@ -84,33 +84,35 @@ class RawPublisher:
 
         self.server = QuietServer(port, Handler, host).start()
 
-    def put(self, block, codec=0x71):
+    def put(self, block: bytes, codec: int = DAG_CBOR) -> Cid:
         link = link_to(block, codec)
         self.blocks[str(link)] = block
         return link
 
-    def set_head(self, link):
+    def set_head(self, link: Cid) -> None:
         self.head = link
         self.blocks["head"] = signed_head(self.key, link)
 
-    def fields(self, entries, context, addrs=("/dns4/provider.example/tcp/4001",), metadata=b"\x80\x12", remove=False):
+    def fields(
+        self, entries: bytes, context: bytes, addrs: Sequence[str] = ("/dns4/provider.example/tcp/4001",), metadata: bytes = BITSWAP, remove: bool = False
+    ) -> dict[str, Any]:
         return advertisement(self.key, self.key.id, self.head, entries, context, addrs, metadata, remove)
 
-    def advertise(self, entries, context=None, **more):
+    def advertise(self, entries: Cid | list[bytes], context: bytes | None = None, **more: Any) -> Cid:
         """entries is a link, or a list of multihashes."""
         if isinstance(entries, list):
             entries = self.put(cbor({"Entries": entries}))
         self.set_head(self.put(cbor(self.fields(entries, context or os.urandom(8), **more))))
         return self.head
 
-    def announce(self, port, addrs=None, **more):
+    def announce(self, port: int, addrs: Sequence[bytes] | None = None, **more: Any) -> tuple[int, bytes]:
         return call(port, "PUT", "/announce", announce_body(self.key, self.head, addrs or [http_addr(self.port, self.host)]), **more)
 
 
-def ad_status(port, ad, **more):
+def ad_status(port: int, ad: Cid, **more: Any) -> dict[str, Any]:
     code, body = call(port, "GET", "/sync/status/ad/" + str(ad), **more)
     return json.loads(body) if code == 200 else {"State": "HTTP %d" % code, "Indexed": False}
 
 
-def acknowledged(port, ad, seconds, **more):
+def acknowledged(port: int, ad: Cid, seconds: float, **more: Any) -> bool:
     return until(lambda: ad_status(port, ad, **more)["Indexed"], seconds, 0.05)
