@@ -73,11 +73,15 @@ func (s *Scheduler) Shedding(now time.Time) bool {
 	return now.UnixNano()-s.refusedAt.Load() < int64(calm)
 }
 
+// longestLull outlasts the time for which routers leave a slow node. One that lost its priority
+// then would get a hundredth of a core beside the others of its machine, and be too slow to win it back.
+const longestLull = 10 * time.Second
+
 // HasLookups reports whether any have come lately.
 func (s *Scheduler) HasLookups() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.queue.rest.needed(time.Now())
+	return time.Since(s.queue.rest.heardAt) < longestLull
 }
 
 // use returns how many jobs wait for a resource, how many of its slots are in use, and how many it has.

@@ -240,3 +240,21 @@ func TestJobsThatAreTakenTogetherAllRunAndArePaidFor(t *testing.T) {
 		t.Errorf("%d jobs ran, %d were counted, and their reader paid %v", task.ran.Load(), s.Lateness().CPU.All, reader.shares[CPU].start)
 	}
 }
+
+// Routers leave a slow node for a second or so. If it lost its priority meanwhile, those beside it would starve it.
+func TestAProcessStillHasLookupsInALull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewScheduler(nil)
+		defer s.Close()
+		if s.HasLookups() {
+			t.Error("it has lookups before the first")
+		}
+		s.Submit(job(new(Reader), new(counter), time.Second))
+		if time.Sleep(3 * time.Second); !s.HasLookups() {
+			t.Error("it has none after a lull of 3 s")
+		}
+		if time.Sleep(time.Minute); s.HasLookups() {
+			t.Error("it still has some after a minute")
+		}
+	})
+}
