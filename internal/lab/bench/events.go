@@ -30,7 +30,9 @@ func remove(ctx context.Context, r *rig) (seconds float64, err error) {
 		return 0, err
 	}
 	huge := r.world.Huge
-	if err := errors.Join(r.prepareUnseen(ctx, huge), r.load(ctx, huge), r.settle(ctx, r.calm())); err != nil {
+	if err := r.onAllCores(func() error {
+		return errors.Join(r.prepareUnseen(ctx, huge), r.load(ctx, huge), r.settle(ctx, r.calm()))
+	}); err != nil {
 		return 0, err
 	}
 	with, err := host.DiskSpace(r.index.dirs...)
