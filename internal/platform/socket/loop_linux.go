@@ -29,8 +29,6 @@ type loop struct {
 	began, rested, working time.Time
 	// favouredAt is when it last took a favoured connection out of turn.
 	favouredAt time.Time
-	// length is the pace's, as of began.
-	length time.Duration
 	// due is what the last round's End returned.
 	resting, due bool
 }
@@ -99,7 +97,6 @@ func (l *loop) next() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.resting, l.rested = l.pace.rests(l.began), l.restedUntil
-	l.length = l.pace.length()
 	for i, event := range l.events[:l.taken] {
 		if l.ready[i] = l.sockets[event.Fd]; l.ready[i] != nil {
 			l.pace.count(&l.ready[i].period)
@@ -115,28 +112,14 @@ func (l *loop) await() (taken int, waited bool) {
 	if !l.resting && !l.due {
 		return l.epoll.wait(l.events[:])
 	}
-	end := l.began.Add(l.length)
-	for l.due && time.Until(end) > restLength*3/2 { // what a long round has left, such as reads of the disk, does not wait for the next
-		l.sleepUntil(time.Now().Add(restLength))
-		l.working = time.Now()
-		l.end()
+	end := l.began.Add(restLength)
+	if left := time.Until(end); left > 0 {
+		l.epoll.sleep(left)
+		l.mu.Lock()
+		l.restedUntil, waited = end, true
+		l.mu.Unlock()
 	}
-	waited = l.sleepUntil(end)
 	return l.epoll.take(l.events[:]), waited
-}
-
-// sleepUntil reports whether that time was still to come.
-func (l *loop) sleepUntil(end time.Time) bool {
-	left := time.Until(end)
-	if left <= 0 {
-		return false
-	}
-	l.epoll.sleep(left)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.restedUntil = end
-	l.pace.asleep += left
-	return true
 }
 
 // standBy waits until the loop is needed, or its round is due.

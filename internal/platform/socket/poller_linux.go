@@ -38,7 +38,7 @@ type Poller struct {
 
 // NewPoller returns a poller, which must be closed. Each of its loops has one Round, which it uses again after End.
 func NewPoller(newRound func() Round, rests Rests) *Poller {
-	return &Poller{newRound: newRound, pace: pace{Rests: rests, oneCore: runtime.GOMAXPROCS(0) == 1}, wake: make(chan struct{}), closing: make(chan struct{}), stirred: make(chan struct{}, 1)}
+	return &Poller{newRound: newRound, pace: pace{Rests: rests}, wake: make(chan struct{}), closing: make(chan struct{}), stirred: make(chan struct{}, 1)}
 }
 
 // start needs mu.
