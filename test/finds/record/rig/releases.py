@@ -78,6 +78,7 @@ with Cluster(nodes=6, fronts=fronts, catalog_flags=["--format", form], archive=w
     load = Load(c)
     write_the_past()
     load.note("the release is killed")
+    load.do("unwatched", N=int(way == "backup"))  # During a reindex, statuses rightly go back to the backup's.
     for p in c.servers():
         p.freeze()
     for p in c.servers():
@@ -90,7 +91,8 @@ with Cluster(nodes=6, fronts=fronts, catalog_flags=["--format", form], archive=w
         p.start()
     if way == "backup":
         load.do("quiet", N=1)
-        c.loads.append(serving := subprocess.Popen([HUSHDEX, *publish_argv("--serve")], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        c.workers[0].ready(60)  # A folder that does not name its index must be able to ask it.
+        c.loads.append(serving := subprocess.Popen([HUSHDEX, *publish_argv("--serve")]))
         deadline = time.time() + 150
         while (opened := c.cli("catalog", "open", timeout=40))[0] and time.time() < deadline:
             time.sleep(1)
@@ -112,6 +114,7 @@ with Cluster(nodes=6, fronts=fronts, catalog_flags=["--format", form], archive=w
     expect_published()
     load.order("provider allow", 1)
     load.do("announce")
+    load.do("unwatched", N=0)
     load.do("quiet", N=0)
     for p in range(8):
         load.do("drop", P=p, N=50)

@@ -5,6 +5,8 @@ from scenes_copies import await_copies, hide_now_and_then
 from steps import *
 
 OLD = os.environ.get("OLD_BIN_AB2859B", "") and os.environ["OLD_BIN_AB2859B"] + "/hushdex"
+# A leader migrates and deletes no row until it has led for so many seconds.
+SETTLING = 60
 
 
 def switch(p: Process, program: str | None = None, how: int = signal.SIGKILL) -> None:
@@ -12,6 +14,11 @@ def switch(p: Process, program: str | None = None, how: int = signal.SIGKILL) ->
     p.kill(how)
     p.program = program
     p.start()
+
+
+def follower(c: Cluster) -> Process:
+    leader = c.leader()
+    return rng.choice([p for p in c.members if p is not leader])
 
 
 def await_rise(c: Cluster, load: Load) -> None:
@@ -63,23 +70,30 @@ def rough_upgrade(c: Cluster, load: Load) -> None:
         time.sleep(rng.uniform(0, 1.5))
         restart([c.leader()])
     await_rise(c, load)
-    for _ in range(4):
-        some = [rng.choice(c.exporters), rng.choice(c.members), rng.choice(c.nodes)]
+    rose = time.time()
+    while time.time() - rose < SETTLING + 30:
+        some = [rng.choice(c.exporters), follower(c), rng.choice(c.nodes)]
         load.note("emptied:", some)
         restart(some, wipe=True)
         settle(c, load, "the migration")
+        time.sleep(3)
     await_move(c, load)
     await_copies(c, load)
     command(c, load, "group", "drain", "1", "--wait")
     time.sleep(5)
 
 
-def old_removals(load: Load) -> None:
-    """Gives a provider 1,000 removals that are over 10,000 advertisements old."""
+def old_removals(load: Load) -> range:
+    """Gives a provider 1,000 removals that are over 10,000 advertisements old, and returns their places in its chain."""
     load.do("contexts", P=7, N=2000)
-    load.do("drop", P=7, N=1000)
+    last = load.do("drop", P=7, N=1000)
     load.do("contexts", P=7, N=10500)
     wait_until(load, lambda: load.do("lag")[7] < 100, 180, "not-acknowledged(C11)")
+    return range(last - 999, last + 1)
+
+
+def deleted(load: Load, place: int) -> bool:
+    return load.do("state", P=7, N=place) == "unknown"
 
 
 def churn(load: Load) -> None:
@@ -88,50 +102,53 @@ def churn(load: Load) -> None:
 
 
 def migration(c: Cluster, load: Load) -> None:
-    """While the rows are migrated and deleted, members copy the table or come back with older disks, and the catalog is restored."""
-    old_removals(load)
+    """While the rows are migrated and then deleted, followers copy the table or come back with disks from before the rise.
+    In the middle of the migration the leader dies or, with an archive, the catalog is restored."""
+
+    def harm_a_follower(old_disks: bool) -> None:
+        p = follower(c)
+        disk = p.dir + ".old" if old_disks and rng.random() < 0.3 else None
+        load.note(p, "gets", "its disk from before the rise" if disk else "an empty disk")
+        p.kill()
+        p.disk(disk)
+        p.shape("tbf rate 30mbit burst 64k latency 1s")
+        p.start()
+        time.sleep(rng.uniform(0.5, 3))
+        restart([p] * (rng.random() < 0.5))
+        p.shape()
+        settle(c, load, "the copy")
+
     for p in range(7):
-        load.do("contexts", P=p, N=2000)
-    load.caught_up(120)
+        load.do("contexts", P=p, N=1000)
+    removals = old_removals(load)
     for p in c.servers():
-        p.copy(p.dir + ".old")
+        p.kill()
+        sh(f"cp -a {p.dir} {p.dir}.old")
         switch(p)
         p.ready(60)
     await_rise(c, load)
-    changing(c, load, contexts=10)
+    rose, restore = time.time(), "--archive" in c.members[0].flags
+    changing(c, load, contexts=10, bulk=10000)
     churn(load)
-    rose = time.time()
-    for turn in itertools.count():
-        p, leader = rng.choice(c.members), c.leader()
-        if turn == 1 and "--archive" in p.flags:
-            load.note("the catalog is restored")
-            restore_catalog(c)
-            restart(c.members)
-        else:
-            disk = rng.choice([None, None, p.dir + ".old"])
-            load.note(p, "gets", disk and "its disk from before the rise")
-            p.kill()
-            p.disk(disk)
-            p.shape("tbf rate 30mbit burst 64k latency 1s")
-            p.start()
-            time.sleep(rng.uniform(0.5, 3))
-            restart([rng.choice([p, leader])])
-            time.sleep(2)
-            p.shape()
-        settle(c, load, "the copy")
-        if time.time() - rose > SECONDS + 20:
-            break
-    assert any("copying the table" in Path(p.log).read_text() for p in c.members), "no member copied the table"
+    while time.time() - rose < SETTLING + 12:
+        harm_a_follower(old_disks=True)
+    assert not deleted(load, removals[0]), "the migration has ended too soon"
+    load.note("the catalog is restored" if restore else "the leader dies")
+    if restore:
+        restore_catalog(c)
+    restart(c.members if restore else [c.leader()])
+    settle(c, load, "the leader")
+    # A restored catalog ignores the folders of the one before.
+    wait_until(load, lambda: harm_a_follower(old_disks=not restore) or deleted(load, removals[-1]), 300, "rows-never-deleted(N14)")
+    assert any("copied the table" in Path(p.log).read_text() for p in c.members), "no member copied the table"
 
 
 def queues(c: Cluster, load: Load) -> None:
-    """Leaders and workers die while announces share steps and rows are deleted. Nobody polls, so a lost announce shows."""
-    old_removals(load)
-    churn(load)
+    """Leaders and workers die while announces share steps, the first time as the deletion of rows has just begun. Nobody polls, so a lost announce shows."""
+    removals = old_removals(load)
+    wait_until(load, lambda: deleted(load, removals[0]), 180, "rows-never-deleted(N14)")
     began = time.time()
-    while time.time() - began < SECONDS + 20:
-        load.do("quiet", N=0)
-        time.sleep(rng.uniform(1, 3))
+    while time.time() - began < SECONDS:
         some, how = [c.leader(), *rng.sample(c.workers, rng.randrange(3))], rng.choice(["kill", "kill", "cut"])
         load.note(how, some)
         load.finish()
@@ -148,4 +165,6 @@ def queues(c: Cluster, load: Load) -> None:
         if load.caught_up(60) is None:
             load.note(load.do("lag"), fault="accepted-announce-lost(N18)")
         churn(load)
+        load.do("quiet", N=0)
         settle(c, load, how)
+    wait_until(load, lambda: deleted(load, removals[-1]), 180, "rows-never-deleted(N14)")

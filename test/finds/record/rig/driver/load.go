@@ -48,6 +48,7 @@ var (
 	crowdPct  atomic.Int64
 	quiet     atomic.Bool
 	offline   atomic.Bool
+	unwatched atomic.Bool
 	underWay  sync.WaitGroup
 
 	shared struct {
@@ -413,6 +414,8 @@ func load() {
 			crowdPct.Store(int64(c.N))
 		case "quiet":
 			quiet.Store(c.N != 0)
+		case "unwatched": // nobody asks for statuses
+			unwatched.Store(c.N != 0)
 		case "offline":
 			offline.Store(c.N != 0)
 		case "due": // all that is published must show from now on, though it cannot be acknowledged
@@ -456,10 +459,11 @@ func load() {
 				for context := 100; context < p.next; context++ {
 					p.publish(Event{C: context, Meta: true})
 				}
-			case "drop": // removes N of those
+			case "drop": // removes N of those, and replies with the chain's length
 				for _, context := range p.rng.Perm(p.next - 100)[:c.N] {
 					p.publish(Event{C: 100 + context, Rm: true})
 				}
+				result = len(p.cids)
 			case "revive": // uses up to N of the removed ones again, with other hashes
 				for _, context := range p.rng.Perm(p.next - 100)[:c.N] {
 					if p.live[100+context] == nil {
@@ -478,6 +482,8 @@ func load() {
 				}
 			}
 			p.edit.Unlock()
+		case "state":
+			result = p.askStatus(c.N)
 		case "steps":
 			for range c.N {
 				p.step()

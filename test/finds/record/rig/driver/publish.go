@@ -26,6 +26,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -274,7 +275,7 @@ func (p *provider) watch() {
 		p.mu.Lock()
 		acked, last := p.acked, len(p.cids)
 		p.mu.Unlock()
-		if last == 0 || acked == last && rand.IntN(10) > 0 {
+		if last == 0 || unwatched.Load() || acked == last && rand.IntN(10) > 0 {
 			continue
 		}
 		e := Event{P: p.n, Via: workers[rand.IntN(len(workers))], T0: now()}
@@ -317,23 +318,34 @@ func (p *provider) watch() {
 	}
 }
 
-// askEveryStatus also shows which advertisements the index gave up. The checker must allow for those.
-func (p *provider) askEveryStatus() {
+// askStatus records an advertisement's state and returns it, or "" if the worker does not say.
+func (p *provider) askStatus(seq int) string {
 	p.mu.Lock()
-	cids := p.cids
+	c := p.cids[seq-1]
 	p.mu.Unlock()
-	for i, c := range cids {
-		var info struct {
-			Indexed       bool
-			State, Reason string
-		}
-		e := Event{K: "state", P: p.n, Seq: i + 1, T0: now()}
-		if getJSON(workers[0]+"/sync/status/ad/"+c.String(), &info) != 200 {
-			return
-		}
+	var info struct {
+		Indexed       bool
+		State, Reason string
+	}
+	e := Event{K: "state", P: p.n, Seq: seq, T0: now()}
+	if getJSON(workers[0]+"/sync/status/ad/"+c.String(), &info) == 200 {
 		e.T1, e.Text, e.All, e.Err = now(), info.State, info.Indexed, info.Reason
 		write(e)
 	}
+	return e.Text
+}
+
+// askEveryStatus also shows which advertisements the index gave up. The checker must allow for those.
+func (p *provider) askEveryStatus() {
+	p.mu.Lock()
+	last := len(p.cids)
+	p.mu.Unlock()
+	var asking errgroup.Group
+	asking.SetLimit(4)
+	for i := range last {
+		asking.Go(func() error { p.askStatus(i + 1); return nil })
+	}
+	must(0, asking.Wait())
 }
 
 func serveChains(w http.ResponseWriter, r *http.Request) {
