@@ -531,3 +531,30 @@ func TestAnAskerKeepsAHotKeyAtOneReplicaOfItsOwn(t *testing.T) {
 		t.Errorf("30 askers chose these replicas: %v", chosen)
 	}
 }
+
+// An overloaded server is silent until it refuses a request, and can answer in time only those that came later.
+func TestLookupsKeepLeavingWhileARequestWaitsInAQueue(t *testing.T) {
+	r := newRig(t, 1)
+	for _, p := range r.peers {
+		p.word.Room = 1
+	}
+	r.Table().Groups[0] = r.Table().Groups[0][:1]
+	p := r.peers[0]
+	r.find(0)
+	p.failure = ErrOverloaded
+	r.find(0)
+	p.failure, p.delay = nil, time.Second
+	sent, last := len(p.got), r.now
+	for i := range 500 {
+		r.ask(i << 16)
+		r.wait(ms)
+		if len(p.got) > sent {
+			sent, last = len(p.got), r.now
+		} else if i < 40 && r.now-last > 9*ms {
+			t.Fatalf("after %d ms of silence, lookups have waited %v to be sent", i, r.now-last)
+		}
+	}
+	if sent > 15 {
+		t.Errorf("a target got %d requests in half a second of silence", sent)
+	}
+}

@@ -181,6 +181,9 @@ func (t *Target[Q]) stir() {
 // backlog would hide in its askers, and their lookups would be late before they left. With half of it, the requests cost too much.
 const maxRoomWait = 8 * time.Millisecond
 
+// An overloaded target says nothing of a request until it refuses it, so up to queuedFor is no silence.
+const queuedFor = 50 * time.Millisecond
+
 // hasRoom reports whether a request may leave. Otherwise lookups gather until a reply makes room.
 func (t *Target[Q]) hasRoom(now time.Duration) bool {
 	if len(t.waiting) == 0 || t.own || t.open >= MaxOpen {
@@ -190,10 +193,14 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 	if own := t.router.config.Room; own != nil {
 		room = min(room, own())
 	}
+	silent := now - max(t.heardAt, t.awaitedSince)
+	if now-t.shedAt < lostAfter {
+		silent -= queuedFor
+	}
 	// A full request would gain nothing by waiting, and a backlog belongs in the server's queue, which can refuse it.
 	// Requests that are all held up for reasons of their own must not stop the rest, so ever fewer others follow them.
 	return t.launched-t.heard < room*int(max(t.quickest/nearby, 1)) || len(t.waiting) >= MaxBatch ||
-		now-t.launchedAt >= max(maxRoomWait, (now-max(t.heardAt, t.awaitedSince))/8*7)
+		now-t.launchedAt >= max(maxRoomWait, silent/8*7)
 }
 
 // gathers reports whether the lookups that wait are to be joined by more first, and then sees to it that they leave.
