@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -73,7 +72,7 @@ func (c *Copy) ShowProgress(ctx context.Context, out io.Writer) {
 		left int64
 	}
 	var columns int
-	if file, is := out.(*os.File); is {
+	if file, is := out.(interface{ Fd() uintptr }); is {
 		columns, _, _ = term.GetSize(int(file.Fd()))
 	}
 	var stage Stage

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path"
 	"strconv"
 	"strings"
@@ -43,7 +42,7 @@ type Progress struct {
 // NewProgress returns a Progress through the given chunks.
 func NewProgress(out io.Writer, chunks []cid.Cid) *Progress {
 	p := &Progress{out: out, chunks: len(chunks), unsent: map[cid.Cid]bool{}}
-	if file, ok := out.(*os.File); ok {
+	if file, ok := out.(interface{ Fd() uintptr }); ok {
 		p.columns, _, _ = term.GetSize(int(file.Fd()))
 	}
 	for _, chunk := range chunks {
