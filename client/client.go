@@ -152,7 +152,7 @@ func New(urls []string, o Options) (_ *Client, err error) {
 	for _, raw := range urls {
 		u, err := url.Parse(raw)
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
-			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
+			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", redact.Malformed(raw))
 		}
 		c.given = append(c.given, strings.TrimRight(raw, "/"))
 	}

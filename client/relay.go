@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/redact"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records/shared"
 	"github.com/hushdex/hushdex/internal/stream"
@@ -72,7 +73,7 @@ func newRelays(c *Client, urls []string) (*relays, error) {
 	for _, raw := range urls {
 		u, err := url.Parse(raw)
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("relay URL %q must look like https://host[:port][/path]", raw)
+			return nil, fmt.Errorf("relay URL %q must look like https://host[:port][/path]", redact.Malformed(raw))
 		}
 		if err := ohttp.CheckHop(raw); err != nil && !o.AllowPlainHTTP {
 			return nil, fmt.Errorf("relay %w: use https, or allow it with --allow-plain-http or Options.AllowPlainHTTP", err)

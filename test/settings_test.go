@@ -142,6 +142,15 @@ func TestNoOutputShowsThePasswordOfAURL(t *testing.T) {
 		o := hushdex(t, args...)
 		hidden(args, o.stdout+o.stderr)
 	}
+	for _, malformed := range []string{"http://user:a/secret@127.0.0.1:1", "http://user:secret#1@127.0.0.1:1", "user:secret@127.0.0.1:1"} {
+		for _, args := range [][]string{
+			{"find", content, "--index"}, {"find", content, "--relay"}, {"relay", "--index"}, {"publish", "--list", "--dir", t.TempDir(), "--ingest"},
+			{"node", "--config", files["node"], "--check", "--url"},
+		} {
+			o := hushdex(t, append(args, malformed)...)
+			hidden(args, o.stdout+o.stderr)
+		}
+	}
 	node := startDaemon(t, localtest.Binary(t), "node", "--config", files["node"], "--url", url)
 	if line := node.await("msg=starting.*\n"); !strings.Contains(line, "url="+failing.URL) {
 		t.Errorf("a node would give this URL to readers and to status: %s", line)

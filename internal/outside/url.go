@@ -11,7 +11,7 @@ import (
 func HTTPURL(text string) (*url.URL, error) {
 	u, err := url.Parse(text)
 	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%q is not an http or https URL", redact.Text(text))
+		return nil, fmt.Errorf("%q is not an http or https URL", redact.Malformed(text))
 	}
 	return u, nil
 }

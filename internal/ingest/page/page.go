@@ -19,6 +19,7 @@ import (
 
 	"github.com/ipni/go-libipni/find/model"
 
+	"github.com/hushdex/hushdex/internal/platform/redact"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -50,7 +51,7 @@ var plainHost = regexp.MustCompile(`^[A-Za-z0-9.-]+(:[0-9]+)?$`)
 func origin(text string) (string, error) {
 	u, err := url.Parse(text)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || !plainHost.MatchString(u.Host) {
-		return "", fmt.Errorf("%q must look like https://host[:port][/path], with a name or an IPv4 address as its host", text)
+		return "", fmt.Errorf("%q must look like https://host[:port][/path], with a name or an IPv4 address as its host", redact.Malformed(text))
 	}
 	return u.Scheme + "://" + u.Host, nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/redact"
 )
 
 // defaultPorts gives each role a public port, and the next for the mesh, so that one of each fits on a machine.
@@ -72,7 +73,7 @@ func (f *Flags) check() error {
 		return errors.New("--tls-cert and --tls-key go together")
 	}
 	if u, err := url.Parse(f.url); f.url != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
-		return fmt.Errorf("--url %q: want http://HOST[:PORT] or https://HOST[:PORT]", f.url)
+		return fmt.Errorf("--url %q: want http://HOST[:PORT] or https://HOST[:PORT]", redact.Malformed(f.url))
 	}
 	return cmp.Or(
 		checkListener("mesh", f.mesh, f.advertise != ""),

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/redact"
 	"github.com/hushdex/hushdex/internal/stream"
 )
 
@@ -41,7 +42,7 @@ type gateway struct {
 func newGateway(raw string) (*gateway, error) {
 	u, err := url.Parse(raw)
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
-		return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
+		return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", redact.Malformed(raw))
 	}
 	base := strings.TrimSuffix(strings.TrimRight(raw, "/"), ohttp.GatewayPath)
 	return &gateway{base: base, url: base + ohttp.GatewayPath, readyURL: base + "/ready"}, nil
