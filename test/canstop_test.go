@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/local/s3test"
 )
 
 func TestTheGateFollowsAZoneThatStopsAndReturns(t *testing.T) {
@@ -140,4 +141,18 @@ func TestStatusNamesAFollowerWhoseArchiveIsNotMounted(t *testing.T) {
 	awaitStatus(t, c, 1, `^Problem: catalog member \S+ cannot write to the archive[^\n]*\nFormat`)
 	restartWith(archive)
 	awaitStatus(t, c, 0, "Healthy")
+}
+
+func TestStatusIsPatientWithADistantBucket(t *testing.T) {
+	t.Parallel()
+	s3 := s3test.StartSeaweedFS(t)
+	c := localtest.Start(t, local.Options{Nodes: 3, Archive: s3.URL("archive"), Prepare: func(p *local.Process) { p.Env = append(p.Env, s3.Environment()...) }})
+	succeed(t, "archive", "snapshot", "--dir", c.Dir)
+	s3.Play(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		time.Sleep(400 * time.Millisecond) // A member's trial is several requests in a row.
+		server.ServeHTTP(w, r)
+	})
+	if o := hushdex(t, "status", "--dir", c.Dir); strings.Contains(o.stdout, "cannot write to the archive") || o.stdout == "" {
+		t.Errorf("%+v", o)
+	}
 }

@@ -13,8 +13,12 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// A member has examineTime to reach the leader's position and to try the archive. It is asked again after each examinePause.
-const examineTime, examinePause = 2 * time.Second, 50 * time.Millisecond
+const (
+	// A member has examineTime to reach the leader's position. It is asked again after each examinePause.
+	examineTime, examinePause = 2 * time.Second, 50 * time.Millisecond
+	// archiveTime is how long its trial of the archive may take, which is several requests in a row. A leader has as long before it hands over.
+	archiveTime = 5 * time.Second
+)
 
 // Ask gives the verdict on a running cluster. The error says why its state is unknown.
 func (stop Stop) Ask(ctx context.Context, catalog *control.Client) (Verdict, error) {
@@ -48,14 +52,17 @@ func archiveTrouble(m control.MemberStatus) string {
 }
 
 func examine(ctx context.Context, catalog *control.Client, m *control.MemberStatus, committed index.Position) {
-	for deadline := time.Now().Add(examineTime); ; time.Sleep(examinePause) {
+	for began := time.Now(); ; time.Sleep(examinePause) {
 		probe, err := wire.Promise(func(done func(control.Probe, error)) { catalog.Examine(m.Addr, done) })(ctx)
 		if err != nil {
 			m.Up = false
 			return
 		}
-		caughtUp := probe.Committed >= committed
-		if caughtUp && probe.Access == (control.ArchiveAccess{}) || time.Now().After(deadline) {
+		caughtUp, patience := probe.Committed >= committed, examineTime
+		if caughtUp && probe.Access.Pending {
+			patience = archiveTime
+		}
+		if caughtUp && probe.Access == (control.ArchiveAccess{}) || time.Since(began) > patience {
 			behind := unless(caughtUp, fmt.Sprintf("it is over %v behind the leader", examineTime))
 			m.Trouble, m.Access = cmp.Or(m.Trouble, probe.Trouble, behind), probe.Access
 			return
