@@ -277,26 +277,19 @@ func (w *copyWorkload) readUnchecked(p *local.Process) (stop func()) {
 	})
 }
 
-// audit requires right answers for a sample of every advertisement so far.
+// audit requires right answers for a sample of every advertisement so far, in one pass that meets no refusal.
 func (w *copyWorkload) audit(p *local.Process) {
 	w.t.Helper()
 	awaitCopy(w.t, p)
 	w.holdTo(p)
 	find := w.finder(p, 0)
 	hashes := slices.Concat(w.world.Base, w.publishers.Released(w.world.Stream)).Sample(rand.New(rand.NewPCG(1, 1)))
-	var passed sync.Map // A refusal, which a busy machine may cause, does not start the audit again.
 	localtest.Eventually(w.t, func() error {
-		hashes = slices.DeleteFunc(hashes, func(h synth.Hash) bool { _, found := passed.Load(h); return found })
-		right, err := load.Audit(w.t.Context(), hashes, func(h synth.Hash, done func(error)) {
-			find(h, func(err error) {
-				if err == nil {
-					passed.Store(h, nil)
-				}
-				done(err)
-			})
-		})
+		right, err := load.Audit(w.t.Context(), hashes, find)
 		if w.answered.Add(right); errors.Is(err, load.ErrWrong) {
 			w.t.Fatal(err)
+		} else if err != nil {
+			w.t.Logf("the audit starts again after %d of %d hashes: %v", right, len(hashes), err)
 		}
 		return err
 	})

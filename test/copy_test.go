@@ -126,7 +126,13 @@ func TestALocalCopyGivesNoWrongAnswerUnderFaults(t *testing.T) {
 			}
 			cache.tamper.Store(&lie)
 			awaitCopy(t, p)
-			link.tamper.Store(&lie)
+			lieOfHeads := func(r *http.Request, reply []byte, earlier [][]byte) []byte {
+				if r.URL.Path != export.HeadPath { // The log names only the first of a run of failures.
+					return reply
+				}
+				return lie(r, reply, earlier)
+			}
+			link.tamper.Store(&lieOfHeads)
 			awaitLog(t, p, "no live reply")
 			link.cut.Store(true)
 			restart(func() {})
