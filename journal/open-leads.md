@@ -141,6 +141,9 @@ Seen, and not fixed:
 - `TestADamagedCopyOfTheEntriesIsFoundAndReplaced` failed once on busy cores. A newer copy had replaced the damaged one before the second `verify`, which then passed.
 - A named TypeScript client behind one TCP balancer that alternates between two indexes fails about 2% of its lookups, so `clients/wrong-url-fails-named-readers` fails about half of its runs. 24 such apps had 19 errors in 960 lookups, and 25 with the client of 299ca18c. Sending `Connection: close` only once after each wrong answer gave 23.
 - Announces of several KiB can starve each other at a far catalog.
+- A reader of two copies cannot start while one is down, since that URL might be the index's.
+- The TypeScript client's errors quote a URL's password. `fetch` refuses such URLs anyway.
+- From reading, once the status page has been opened, every member tries the archive each second for as long as it is served. Each trial lists the log and reads its last two segments.
 - `chains/deletion-cases` once failed all 23 cases on an overloaded machine, as if its whole cluster had ended. It held in four further runs, and the cause is unknown.
 - An empty member that is still copying votes, though only for a log as new as those that it has surveyed. ab2859b0 does the same.
 
