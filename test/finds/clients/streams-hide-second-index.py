@@ -2,8 +2,8 @@
 # Shows that a gateway (the Go client) whose one URL is a TCP balancer with two indexes behind it goes on saying "nobody has it" for
 # acknowledged content, although it has seen the URL answer for both in turn: what a WebSocket's opening says is not counted.
 # The balancer gives connections to staging and production in turn. One reader asks, a lookup at a time. Answers count only from 2 s after
-# the gateway has been sent staging's mark, production's, and staging's again. If it never connects after the second mark, they count from 2 s
-# after that one. CONTROL=1 has two nodes of production behind the balancer.
+# the gateway has been sent staging's mark, production's, and staging's again. If it is never sent the third mark, they count from 2 s
+# after the second. CONTROL=1 has two nodes of production behind the balancer.
 from clients import *
 import collections
 import itertools
@@ -66,8 +66,8 @@ def test():
             break
         time.sleep(float(os.environ.get("PAUSE", "0.005")))
     print("connections' first responses:", [(round(at - start, 1), status, mark[:4]) for at, status, mark in balancer.marks][:30])
-    if len(balancer.marks) == 2 and since_second:
-        return since_second["nobody"] > 0, "the gateway kept to its first two connections, and then gave %s" % dict(since_second)
+    if since_second and not balancer.changed_at(2):
+        return since_second["nobody"] > 0, "the gateway never went back, and after the second index gave %s" % dict(since_second)
     if not seen:
         raise SetupFailed("the URL never went back to an index")
     return seen["nobody"] > 0, 'after the URL went back: %s; the last "nobody" %.0f s after' % (dict(seen), last)
