@@ -21,6 +21,8 @@ const (
 	// A worker takes as many apps' lookups at once as there are cores, so that more cores do not mean more visits to the lock.
 	// maxHandful bounds that at about half a Stint, since no job can pass those that have been taken.
 	maxHandful = 16
+	// refusalCost is about the time of a core that it takes to send a refusal.
+	refusalCost = 15 * time.Microsecond
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
 )
@@ -405,11 +407,18 @@ func (s *Scheduler) workOn(r Resource) {
 	}
 }
 
+// refuse takes a stint at a time. When an overload begins, one sweep finds thousands of jobs.
 func (s *Scheduler) refuse(r Resource, refusals []decision) {
-	p := Begin(time.Now())
-	defer p.End()
-	for _, refused := range refusals {
-		s.carryOut(r, refused, p)
+	for len(refusals) > 0 {
+		p := Begin(time.Now())
+		n := min(len(refusals), int(s.stintUpTo(maxStint, p.Now)/refusalCost))
+		for _, refused := range refusals[:n] {
+			s.carryOut(r, refused, p)
+		}
+		p.End()
+		if refusals = refusals[n:]; len(refusals) > 0 {
+			yield.ToNetwork()
+		}
 	}
 }
 

@@ -258,3 +258,36 @@ func TestAProcessStillHasLookupsInALull(t *testing.T) {
 		}
 	})
 }
+
+// A batcher counts the refusals that leave together at the end of a pass.
+type batcher struct {
+	counter
+	pending, largest int
+}
+
+func (b *batcher) Refuse(p *Pass, r Resource, verdict Verdict) {
+	b.counter.Refuse(p, r, verdict)
+	b.pending++
+	p.Once(b)
+}
+
+func (b *batcher) Finish(*Pass) { b.pending, b.largest = 0, max(b.largest, b.pending) }
+
+// Sending an app's refusal costs half as much as its answer, so thousands at once would hold up all other lookups.
+func TestACrowdIsRefusedAStintAtATime(t *testing.T) {
+	const crowd = 5000
+	for assured, most := range map[bool]int{false: 300, true: 40} {
+		synctest.Test(t, func(t *testing.T) {
+			s := NewScheduler(nil)
+			defer s.Close()
+			s.hurry.note(&Reader{Assured: assured}, time.Second, time.Now())
+			var task batcher
+			for range crowd {
+				s.queue.Add(CPU, job(new(Reader), &task, -time.Second))
+			}
+			if s.sweep(); task.ended() != crowd || task.largest > most {
+				t.Errorf("assured %v: %d were refused, and %d of them at once", assured, task.ended(), task.largest)
+			}
+		})
+	}
+}
