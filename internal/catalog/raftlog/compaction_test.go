@@ -64,3 +64,39 @@ func TestAStartDoesNotWaitForAPacedCompaction(t *testing.T) {
 		}
 	})
 }
+
+// A quiet table is flushed every minute, and at each start. Keys are random, so each flush overlaps all of it.
+func TestSmallFlushesDoNotRewriteTheTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})
+		must(err)
+		defer func() { must(tables.close()) }()
+		db, random := tables.current.Load().db, rand.NewChaCha8([32]byte{})
+		flush := func(rows int) {
+			must(tables.update(func(w *tableWriter) {
+				row := make([]byte, 4<<10)
+				for range rows {
+					_, _ = random.Read(row) // It never fails.
+					w.Set(append([]byte("lc"), row[:8]...), row)
+				}
+			}))
+			tables.flush()
+			synctest.Wait()
+		}
+		compacted := func() (bytes int64) {
+			for _, level := range db.Metrics().Levels {
+				bytes += int64(level.TableBytesCompacted)
+			}
+			return bytes
+		}
+		flush(10_000)
+		must(db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+		size, before := db.Metrics().Total().TablesSize, compacted()
+		for range 24 {
+			flush(20)
+		}
+		if written := compacted() - before; written == 0 || written > size/4 {
+			t.Errorf("compactions wrote %d KiB for 2 MiB of changes to a table of %d MiB", written>>10, size>>20)
+		}
+	})
+}

@@ -216,7 +216,8 @@ func (t *tables) open(number uint64, readOnly bool) (g *tableDB, err error) {
 		// Pebble takes its memtables out of the cache.
 		CacheSize: t.cfg.CacheSize - t.cfg.filterSize() + memTables*memTableSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
 		// Keys are random, so each compaction out of level 0 rewrites all of the next. It waits for eight flushes, and not two.
-		L0CompactionThreshold: 16, L0StopWritesThreshold: 36, LBaseMaxBytes: 512 << 20,
+		// That level must be small, since a quiet table's flushes rewrite it too, however little they hold. See journal/reused-folders.md.
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 36, LBaseMaxBytes: 16 << 20,
 		// One compaction takes about 14,000 uploads a second at the largest size. Pebble starts more only while it is behind.
 		CompactionConcurrencyRange: func() (least, most int) { return 1, backgroundThreads() },
 		MaxOpenFiles:               int(min(files.Cur/2, maxOpenFiles)),
@@ -236,7 +237,7 @@ func (t *tables) open(number uint64, readOnly bool) (g *tableDB, err error) {
 	// Every advertisement deletes its mark, and no scan crosses those tombstones.
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// A copy or a restore writes in order, so its files keep the size that they are flushed with.
-	options.TargetFileSizes = [...]int64{16 << 20, 16 << 20, 16 << 20, 16 << 20, 32 << 20, 64 << 20, 128 << 20}
+	options.TargetFileSizes = [...]int64{16 << 20, 16 << 20, 16 << 20, 16 << 20, 16 << 20, 32 << 20, 64 << 20}
 	if disk, ok := t.cfg.FS.(interface{ Tune(*pebble.Options) }); ok { // as a simulated one does
 		disk.Tune(options)
 	}
