@@ -13,6 +13,8 @@ const (
 	// compactionRate, in bytes a second, takes about a tenth of a core. A small table's compaction fits in compactionBurst.
 	compactionRate  = 8 << 20
 	compactionBurst = 2 << 20
+	// leastCompactionPause saves up for about 2 ms of work. A pause at every write would cost more CPU than the compaction.
+	leastCompactionPause = 20 * time.Millisecond
 )
 
 // A pacingFS spreads out Pebble's compactions while the table takes few writes. Every member
@@ -44,7 +46,9 @@ type pacedFile struct {
 // WriteAt is the one call by which a spaceWaitingFile writes.
 func (f pacedFile) WriteAt(p []byte, offset int64) (int, error) {
 	if !f.disk.hurried.Load() {
-		time.Sleep(f.disk.limiter.ReserveN(time.Now(), min(len(p), compactionBurst)).Delay())
+		if delay := f.disk.limiter.ReserveN(time.Now(), min(len(p), compactionBurst)).Delay(); delay > 0 {
+			time.Sleep(max(delay, leastCompactionPause))
+		}
 	}
 	return f.File.WriteAt(p, offset)
 }

@@ -100,3 +100,22 @@ func TestSmallFlushesDoNotRewriteTheTable(t *testing.T) {
 		}
 	})
 }
+
+// Pebble writes 4 KiB at a time.
+func TestAPacedCompactionKeepsItsRateWithFewPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, err := newPacingFS(vfs.NewMem()).Create("file", compactionCategory)
+		must(err)
+		began, block, pauses := time.Now(), make([]byte, 4<<10), 0
+		for range (compactionBurst + compactionRate) / len(block) {
+			before := time.Now()
+			_, err := file.WriteAt(block, 0)
+			if must(err); time.Since(before) > 0 {
+				pauses++
+			}
+		}
+		if took := time.Since(began); pauses > 100 || took.Round(time.Second/10) != time.Second {
+			t.Errorf("a second's writes took %v, with %d pauses", took, pauses)
+		}
+	})
+}
