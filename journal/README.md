@@ -172,6 +172,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [order-of-restores](order-of-restores.md) | Each takeover of the archive records its ancestors, and one function says which writer gives way. | |
 | [archive-deletions](archive-deletions.md) | Every deletion from the archive, and its proof. Only a listing shows that an object is absent. | |
 | [saved-filter](saved-filter.md) | The saved filter names the files whose keys it has, so a stale one costs only time. A restart takes seconds. | |
+| [reused-folders](reused-folders.md) | A quiet member rewrote its whole table every eight minutes, which took CPU from lookups. The base level now holds 16 MiB, and paced compactions need about half the CPU. | |
 | [copy-by-files](copy-by-files.md) | A member copies a checkpoint's files, 12 times as fast as rows. That was 45% of the disk's speed, on three shared cores. | |
 | [reading-ahead-of-the-applier](reading-ahead-of-the-applier.md) | Reading a batch's old rows at once saves the applier two fifths of its time on a slow disk. One applier stays short of 10,000 a second. | |
 | [leads-about-members](leads-about-members.md) | Leads about the catalog's members that ended without a fix. | |
