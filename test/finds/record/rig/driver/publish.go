@@ -341,7 +341,7 @@ func (p *provider) askEveryStatus() {
 	last := len(p.cids)
 	p.mu.Unlock()
 	var asking errgroup.Group
-	asking.SetLimit(4)
+	asking.SetLimit(32) // A request may wait 0.3 s for a change.
 	for i := range last {
 		asking.Go(func() error { p.askStatus(i + 1); return nil })
 	}
