@@ -138,6 +138,8 @@ def migration(c: Cluster, load: Load) -> None:
         restore_catalog(c)
     restart(c.members if restore else [c.leader()])
     settle(c, load, "the leader")
+    load.finish()  # Conversions go before the migration, and would never leave it a turn.
+    churn(load)
     # A restored catalog ignores the folders of the one before.
     wait_until(load, lambda: harm_a_follower(old_disks=not restore) or deleted(load, removals[-1]), 300, "rows-never-deleted(N14)")
     assert any("copied the table" in Path(p.log).read_text() for p in c.members), "no member copied the table"
