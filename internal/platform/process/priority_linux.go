@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"errors"
+	"github.com/hushdex/hushdex/internal/platform/knob"
 	"log/slog"
 	"os"
 	"time"
@@ -80,9 +81,14 @@ func (p *priority) adjust(busy bool) (err error) {
 	switch {
 	case p.idle == 0:
 	case p.full < burstLasts: // a burst of ingestion fills the cores, and is just what the priority is for
-		nice = highestPriority
+		if nice = highestPriority; knob.On('j') {
+			nice = -int(knob.Get('j'))
+		}
 	case p.full < raisedLasts:
 		nice = middlePriority
+	}
+	if knob.On('k') {
+		nice = -int(knob.Get('k')) + 1
 	}
 	if nice != p.nice {
 		p.nice, err = nice, errors.Join(err, p.setNice(nice))
