@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync/atomic"
 	"time"
 )
@@ -37,9 +36,7 @@ func (s *Scheduler) noteTurn(waited time.Duration, now time.Time) {
 	if waited > pressing && now.UnixNano()-s.refusedAt.Load() < int64(overloadedFor) {
 		longest := maxPause
 		if s.Hurries(now) {
-			if longest = maxHurriedPause; knob.On('g') {
-				return
-			}
+			longest = maxHurriedPause
 		}
 		s.pauses.begin(now, min(pauseTurns*waited, longest))
 	}
@@ -60,7 +57,6 @@ func (p *pauses) wanted() bool {
 // wait returns once any pause that is under way has ended, or is no longer wanted.
 func (p *pauses) wait(now time.Time) {
 	for last := p.last.Load(); last != nil && now.Before(last.end) && p.wanted(); now = time.Now() {
-		knob.Time(21, 0, 1)
 		time.Sleep(pausePoll)
 	}
 }

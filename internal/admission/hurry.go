@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync/atomic"
 	"time"
 
@@ -41,7 +40,7 @@ func (s *Scheduler) Hurries(now time.Time) bool {
 // stintUpTo returns how long a goroutine may work before it lets the others have a turn.
 func (s *Scheduler) stintUpTo(longest time.Duration, now time.Time) time.Duration {
 	if s.Hurries(now) {
-		return Stint / time.Duration(1+knob.Get('s'))
+		return Stint
 	}
 	return longest
 }

@@ -7,7 +7,6 @@ package admission
 
 import (
 	"container/heap"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"time"
 )
 
@@ -181,22 +180,6 @@ type Queue struct {
 	refusable    time.Duration
 	futility     futility
 	spareSweptAt time.Time
-	shedAt       time.Time
-}
-
-// timely is shorter in an overload.
-func (q *Queue) timely(r Resource, now time.Time) time.Duration {
-	if r <= Disk && now.Sub(q.shedAt) < calm {
-		return knob.Millis('t', Timely)
-	}
-	return r.timely()
-}
-
-func (q *Queue) patience(now time.Time) time.Duration {
-	if now.Sub(q.shedAt) < overloadedFor {
-		return knob.Millis('p', Patience)
-	}
-	return Patience
 }
 
 // Len returns how many jobs wait for a resource.
@@ -310,7 +293,7 @@ func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
 		readers = append(readers, readers[i].shares[r].waiting.readers...)
 	}
 	for _, reader := range readers {
-		for next := reader.shares[r].oldest; next != nil && (now.Sub(next.Arrived) > q.timely(r, now) || now.After(next.Deadline)); {
+		for next := reader.shares[r].oldest; next != nil && (now.Sub(next.Arrived) > r.timely() || now.After(next.Deadline)); {
 			j := next
 			next = j.newer
 			if verdict, _ := q.judge(r, j, now); verdict != Start {
@@ -326,7 +309,7 @@ func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
 // judge takes a reader's oldest job. A reader with a standing backlog is refused by itself. A
 // network, or everyone, is refused only while many of its readers wait, and most are late although they have no backlog.
 func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) {
-	late = now.Sub(j.Arrived) > q.timely(r, now)
+	late = now.Sub(j.Arrived) > r.timely()
 	j.Reader.shares[r].noteLate(late, now)
 	for above := q.parent(j.Reader); above != nil; above = q.parent(above) {
 		if s := &above.shares[r]; s.lateLeaves > 0 && now.Sub(s.lateAt) > r.timely()+calm { // a burst that is over says nothing of the next
@@ -358,18 +341,16 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		shedding := now.Before(s.sheddingUntil)
 		// A backlog comes out of the sockets in parts. The last of each are refused too, but do not prolong the overload.
 		relieves := reader == j.Reader || len(s.waiting.readers) >= fewReaders && (r != CPU || q.refusable >= worthRefusing)
-		relapse := knob.On('c') && now.Sub(q.shedAt) < calm && now.Sub(s.sheddingUntil) < overloadedFor
-		if relieves && (shedding || relapse || !s.lateSince.IsZero() && now.Sub(s.lateSince) > q.patience(now)) {
+		if relieves && (shedding || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience) {
 			if !shedding && r <= Disk {
 				s.overtakeAll(r, now)
 			}
-			s.sheddingUntil, shedding = now.Add(knob.Millis('e', calm)), true
+			s.sheddingUntil, shedding = now.Add(calm), true
 		}
 		if shedding && reader != j.Reader && r == CPU {
 			shedding = !q.spares(j, now)
 		}
 		if shedding {
-			q.shedAt = now
 			return Shed, late
 		}
 	}

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,8 @@ const (
 	// A worker takes as many apps' lookups at once as there are cores, so that more cores do not mean more visits to the lock.
 	// maxHandful bounds that at about half a Stint, since no job can pass those that have been taken.
 	maxHandful = 16
+	// refusalCost is about the time of a core that it takes to send a refusal.
+	refusalCost = 15 * time.Microsecond
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
 )
@@ -74,11 +75,15 @@ func (s *Scheduler) Shedding(now time.Time) bool {
 	return now.UnixNano()-s.refusedAt.Load() < int64(calm)
 }
 
+// longestLull outlasts the time for which routers leave a slow node. One that lost its priority
+// then would get a hundredth of a core beside the others of its machine, and be too slow to win it back.
+const longestLull = 10 * time.Second
+
 // HasLookups reports whether any have come lately.
 func (s *Scheduler) HasLookups() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Since(s.queue.rest.heardAt) < knob.Millis('b', calm)
+	return time.Since(s.queue.rest.heardAt) < longestLull
 }
 
 // use returns how many jobs wait for a resource, how many of its slots are in use, and how many it has.
@@ -333,7 +338,7 @@ func (s *Scheduler) stint(p *Pass, length time.Duration) (awake bool) {
 		}
 		for i := range h.len {
 			j := &h.jobs[i]
-			if j.ticket = j.Ticket; j.Verdict == Start || knob.On('i') {
+			if j.ticket = j.Ticket; j.Verdict == Start {
 				cost += j.Cost
 			}
 			j.extra = s.carryOut(j.resource, j.decision, p)
@@ -402,14 +407,16 @@ func (s *Scheduler) workOn(r Resource) {
 	}
 }
 
+// refuse takes a stint at a time. When an overload begins, one sweep finds thousands of jobs.
 func (s *Scheduler) refuse(r Resource, refusals []decision) {
 	for len(refusals) > 0 {
 		p := Begin(time.Now())
-		for left := s.stintUpTo(maxStint, p.Now); (left > 0 || !knob.On('f')) && len(refusals) > 0; refusals = refusals[1:] {
-			left -= refusals[0].Cost
-			s.carryOut(r, refusals[0], p)
+		n := min(len(refusals), int(s.stintUpTo(maxStint, p.Now)/refusalCost))
+		for _, refused := range refusals[:n] {
+			s.carryOut(r, refused, p)
 		}
-		if p.End(); len(refusals) > 0 {
+		p.End()
+		if refusals = refusals[n:]; len(refusals) > 0 {
 			yield.ToNetwork()
 		}
 	}

@@ -3,7 +3,6 @@ package front
 import (
 	"bytes"
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync/atomic"
 	"time"
 
@@ -128,7 +127,6 @@ func (x *exchange) prepare() *admission.Job {
 	}
 	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
 	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost, Lone: x.lone()}
-	knob.Time(x.kind(1, 2, 40, 22), x.Received.Sub(x.Arrived), len(x.Queries))
 	x.unsettled.Store(int32(len(x.Queries)))
 	x.server.open.Add(int64(len(x.Queries)))
 	name, ofNetwork := x.Reader.Open(len(x.Queries))
@@ -138,18 +136,6 @@ func (x *exchange) prepare() *admission.Job {
 		x.conn.Hold(x.memory)
 	}
 	return &x.job
-}
-
-func (x *exchange) kind(gateway, app, peer, assured int) int {
-	switch {
-	case x.Reader.Assured:
-		return assured
-	case x.conn.Peer():
-		return peer
-	case x.choosesReplica:
-		return gateway
-	}
-	return app
 }
 
 // lone reports whether the request is an app's, whose one lookup has a response to itself.
@@ -183,7 +169,6 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 		return 0
 	}
 	from := x.started
-	knob.Time(x.kind(3, 4, 40, 23), p.Now.Sub(x.Arrived), n)
 	busy := x.out.begin(p, n, x.behind(p))
 	for keys := s.keys(); x.started < from+n && cost < admission.Stint; {
 		cost += x.start(p, from+n, keys, busy)
@@ -307,7 +292,6 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 	if r.Status == lookup.OK {
 		err := x.out.add(p, sc, x, *r)
 		if err == nil {
-			knob.Time(x.kind(7, 8, 9, 24), p.Now.Sub(x.Arrived), 1)
 			if x.account != nil && x.Reader.Assured {
 				x.surcharge(r)
 			}
@@ -335,9 +319,6 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 		defer x.addLarge(r.ID)
 	}
 	x.countRefusal(r)
-	if r.Status == lookup.Overloaded {
-		knob.Time(x.kind(10, 11, 12, 40), p.Now.Sub(x.Arrived), 1)
-	}
 	if x.out.refuse(p, x, *r); r.Status != lookup.Later {
 		x.count(p)
 	}

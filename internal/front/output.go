@@ -1,7 +1,6 @@
 package front
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync"
 	"time"
 
@@ -154,7 +153,7 @@ func (o *output) Finish(p *admission.Pass) {
 	o.mu.Lock()
 	o.due = false
 	o.hurries = o.conn.ReadsFirst() && o.server.queue.Hurries(p.Now)
-	waits := !o.hurries && !(knob.On('l') && o.server.queue.Shedding(p.Now)) && o.underWay > 0 && o.size() < fullFrame && (o.protocol != lookup.Protocol3 || o.server.queue.Room() < admission.MaxRoom)
+	waits := !o.hurries && o.underWay > 0 && o.size() < fullFrame && (o.protocol != lookup.Protocol3 || o.server.queue.Room() < admission.MaxRoom)
 	if waits && !o.lingering {
 		if o.lingering = true; o.timer == nil {
 			o.timer = time.AfterFunc(linger, o.flush)

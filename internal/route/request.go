@@ -2,7 +2,6 @@ package route
 
 import (
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"iter"
 	"slices"
 	"time"
@@ -75,9 +74,6 @@ func (r *Request[Q]) AnsweredHere(at time.Time) (wanted bool) {
 func (r *Request[Q]) takeAnswer(id int) (finished *Call[Q]) {
 	t, router := r.To, r.To.router
 	if took := max(t.heardAt-r.sent, 0); !r.askers[id].postponed {
-		if knob.Lab {
-			knob.Time(17, took, 1)
-		}
 		t.measure(took)
 		t.noteLag(r.sent, t.heardAt)
 		if t.quickest == 0 || took < t.quickest {
@@ -191,9 +187,6 @@ func (r *Request[Q]) leave() {
 func (r *Request[Q]) refuse(id int, why error, now time.Duration) {
 	t := r.To
 	if errors.Is(why, ErrOverloaded) {
-		if knob.Lab {
-			knob.Time(18, now-r.sent, 1)
-		}
 		t.shedAt = now
 		t.measure(2 * t.router.lateAfter()) // or quick refusals would draw more lookups
 	}

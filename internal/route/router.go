@@ -7,7 +7,6 @@ package route
 import (
 	"errors"
 	"fmt"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"slices"
 	"sync"
 	"time"
@@ -301,7 +300,7 @@ func (r *Router[Q]) tick() {
 
 // hedge asks another target for a lookup that has waited so long at one, if that other can be expected to do much better.
 func (r *Router[Q]) hedge(c *Call[Q], at *Target[Q], waited time.Duration, free bool, now time.Duration) bool {
-	if knob.On('h') || c.tries[c.tried-1].target != at || !free && (c.postponed || r.hedgeDebt >= r.maxHedgeDebt) {
+	if c.tries[c.tried-1].target != at || !free && (c.postponed || r.hedgeDebt >= r.maxHedgeDebt) {
 		return false
 	}
 	to := r.choose(c, now)

@@ -2,7 +2,6 @@ package route
 
 import (
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"slices"
 	"sort"
 	"time"
@@ -80,7 +79,7 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 	var penalty time.Duration
 	consider := func(t *Target[Q]) {
 		// What one replica has shed goes only to another that is shedding nothing. So retries never add to an overload.
-		if c.tryAt(t) != nil || shed && (knob.On('r') || now-t.shedAt < lostAfter) {
+		if c.tryAt(t) != nil || shed && now-t.shedAt < lostAfter {
 			return
 		}
 		if own := t.expected(now) + penalty; best == nil || clearlyBetter(own, expected, c.Slot) {
@@ -88,9 +87,7 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 		}
 	}
 	if c.Own != nil {
-		if consider(c.Own); knob.On('o') {
-			return best
-		}
+		consider(c.Own)
 	}
 	if len(replicas) == 0 {
 		return best

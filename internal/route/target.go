@@ -1,7 +1,6 @@
 package route
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"slices"
 	"time"
 )
@@ -142,11 +141,6 @@ func (t *Target[Q]) measure(took time.Duration) {
 
 func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	c.tries[c.tried].target = t
-	if knob.Lab && c.tried > 0 {
-		knob.Time(19, 0, 1)
-	} else if !knob.Lab && !t.own {
-		knob.Time(20, 0, 1)
-	}
 	c.tried++
 	c.open++
 	if len(t.waiting) == 0 {
@@ -187,6 +181,9 @@ func (t *Target[Q]) stir() {
 // backlog would hide in its askers, and their lookups would be late before they left. With half of it, the requests cost too much.
 const maxRoomWait = 8 * time.Millisecond
 
+// An overloaded target says nothing of a request until it refuses it, so up to queuedFor is no silence.
+const queuedFor = 50 * time.Millisecond
+
 // hasRoom reports whether a request may leave. Otherwise lookups gather until a reply makes room.
 func (t *Target[Q]) hasRoom(now time.Duration) bool {
 	if len(t.waiting) == 0 || t.own || t.open >= MaxOpen {
@@ -198,7 +195,7 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 	}
 	silent := now - max(t.heardAt, t.awaitedSince)
 	if now-t.shedAt < lostAfter {
-		silent -= knob.Millis('w', 0)
+		silent -= queuedFor
 	}
 	// A full request would gain nothing by waiting, and a backlog belongs in the server's queue, which can refuse it.
 	// Requests that are all held up for reasons of their own must not stop the rest, so ever fewer others follow them.
@@ -259,9 +256,6 @@ func (t *Target[Q]) launch(now time.Duration) *Request[Q] {
 	t.waiting = slices.Delete(t.waiting, from, to)
 	if len(r.Queries) == 0 {
 		return nil
-	}
-	if knob.Lab {
-		knob.Time(0, now-r.begun, len(r.Queries))
 	}
 	r.unsettled, r.awaited = len(r.Queries), len(r.Queries)
 	t.underWay, t.open, t.launched, t.launchedAt = append(t.underWay, r), t.open+r.unsettled, r.serial, now

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/load"
@@ -14,16 +13,6 @@ import (
 func lookup(ctx context.Context, r *rig) (float64, error) {
 	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
-	}
-	if script := os.Getenv("PROBE"); script != "" {
-		if os.Getenv("FLOOD") != "" {
-			r.newReader = func() (load.Reader, error) {
-				o := r.readerOptions(1)
-				o.AppAddresses = floodAddresses
-				return load.NewReader(o)
-			}
-		}
-		return 0, errors.Join(r.probe(ctx, script), errors.New("probed"))
 	}
 	stopCopying := r.keepCopying(ctx)
 	t, err := r.best(ctx, synth.MixOptions{}, r.firstRate())

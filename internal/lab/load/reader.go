@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -197,20 +196,10 @@ func (m *mixedReader) inLane(lane *Lane, share float64) findFunc {
 // pick returns a Find that leaves to gateways what is not the apps' share.
 func (m *mixedReader) pick(gateways findFunc) findFunc {
 	return func(hash []byte, done func(check.Answer, error)) {
-		began := time.Now()
-		timed := func(h int) func(check.Answer, error) {
-			return func(a check.Answer, err error) {
-				if err != nil {
-					h += 2
-				}
-				knob.Time(h, time.Since(began), 1)
-				done(a, err)
-			}
-		}
 		if rand.Float64() < m.appShare {
-			m.apps.Find(hash, timed(14))
+			m.apps.Find(hash, done)
 		} else {
-			gateways(hash, timed(13))
+			gateways(hash, done)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync"
 	"time"
 
@@ -85,7 +84,6 @@ func (sc *Scratch) Await(t admission.Ticket, from *Pin, again Retrier) {
 // Run implements admission.Task.
 func (w *diskWait) Run(p *admission.Pass) time.Duration {
 	r := &w.pin.server.Scratch(p).reads
-	knob.Time(5, p.Now.Sub(w.job.Arrived), 1)
 	w.began, r.from, r.fetches = p.Now, w.pin.source, append(r.fetches, &w.fetch)
 	w.fetch.Collector = collectorOf(p)
 	return 0
@@ -156,11 +154,6 @@ func retry(p *admission.Pass, fetches []*store.Fetch) {
 	for _, f := range fetches {
 		w := f.Owner.(*diskWait)
 		prefetch.Value(w)
-		if w.job.Reader.Assured {
-			knob.Time(25, p.Now.Sub(w.began), 1)
-		} else {
-			knob.Time(6, p.Now.Sub(w.began), 1)
-		}
 		r.began = append(r.began, w.began)
 	}
 	s.queue.Fetched(p, r.began...)

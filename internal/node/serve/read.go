@@ -2,7 +2,6 @@ package serve
 
 import (
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"sync/atomic"
 	"time"
 
@@ -171,11 +170,7 @@ func (r *attempt) try(p *admission.Pass, sc *Scratch, id int) {
 	case errors.Is(err, store.ErrNotFetched):
 		if sink := r.sink.Waits(p, id); sink != nil {
 			sc.next.missed = missed{b, sink, r.reading, id}
-			ticket := b.TicketAt(p.Now)
-			if knob.On('a') {
-				ticket.Arrived = r.arrived
-			}
-			sc.Await(ticket, &r.reading.Pin, &sc.next.missed)
+			sc.Await(b.TicketAt(p.Now), &r.reading.Pin, &sc.next.missed)
 			r.cost += retryCost
 		} else {
 			sc.next.fetch.Release()

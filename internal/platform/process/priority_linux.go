@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"errors"
-	"github.com/hushdex/hushdex/internal/platform/knob"
 	"log/slog"
 	"os"
 	"time"
@@ -81,14 +80,9 @@ func (p *priority) adjust(busy bool) (err error) {
 	switch {
 	case p.idle == 0:
 	case p.full < burstLasts: // a burst of ingestion fills the cores, and is just what the priority is for
-		if nice = highestPriority; knob.On('j') {
-			nice = -int(knob.Get('j'))
-		}
+		nice = highestPriority
 	case p.full < raisedLasts:
 		nice = middlePriority
-	}
-	if knob.On('k') {
-		nice = -int(knob.Get('k')) + 1
 	}
 	if nice != p.nice {
 		p.nice, err = nice, errors.Join(err, p.setNice(nice))
