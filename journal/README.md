@@ -64,9 +64,10 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [priority-in-bursts](priority-in-bursts.md) | A node keeps nice −10 for up to 5 s on full cores, since bursts of ingestion had ended its priority just when it was needed. | Undone, and then by [lookups-go-first](lookups-go-first.md). |
 | [readers-keys](readers-keys.md) | Readers' keys are in the shard map, and a lookup within a floor goes first. In an overload the newest reader goes first, and a closed connection's handshake earns nothing. | |
 | [lookups-go-first](lookups-go-first.md) | A backlog waits only in the queue, a fast disk gets its slots at once, and a handshake is paid for by its first lookup. A node on 16 cores no longer stalls after a lull. `lookup-cold` gained nothing. | |
-| [full-cores](full-cores.md) | The priority comes with the first lookups. Longer rounds on full cores save a twentieth of the CPU and hold no higher rate, so they were not kept. | Partly: the rounds, by [rounds-by-load](rounds-by-load.md) |
-| [rounds-by-load](rounds-by-load.md) | Where every µs of a cold lookup goes, and why a step stays behind. Nodes change their priority together, and a busy one-core process has rounds of up to 4 ms. That saves a tenth of the CPU at most, and a higher held rate is not shown. | |
-| [longer-rounds](longer-rounds.md) | Rounds stay at 1 ms. Rounds of 4 to 8 ms saved up to a fifth of a node's CPU, and made the tail worse. | By [rounds-by-load](rounds-by-load.md) |
+| [full-cores](full-cores.md) | The priority comes with the first lookups. Longer rounds on full cores save a twentieth of the CPU and hold no higher rate, so they were not kept. | |
+| [rounds-by-load](rounds-by-load.md) | Where every µs of a cold lookup goes, and why a step stays behind. Nodes change their priority together, and a busy one-core process has rounds of up to 4 ms. That saves a tenth of the CPU at most, and a higher held rate is not shown. | Partly: the longer rounds were deleted. |
+| [late-answers](late-answers.md) | Where answers wait in an overload. A crowd is refused a stint at a time, a router keeps sending to a server that refuses, and a node keeps its priority through a lull. `overload` still misses its share of prompt refusals. | |
+| [longer-rounds](longer-rounds.md) | Rounds stay at 1 ms. Rounds of 4 to 8 ms saved up to a fifth of a node's CPU, and made the tail worse. | |
 | [saturated-nodes](saturated-nodes.md) | A cold node with a full core can fall behind the log and give up its lease. Longer turns for dedup did not help. | |
 | [read-path-rooflines](read-path-rooflines.md) | Profiles and floors of the read path's missed targets. Profile-guided optimization and a cheaper second scan gained nothing. | |
 | [the-tail](the-tail.md) | One estimate of each target's delay, and no probes. Hedging sooner and priorities gained nothing. A wider margin beside busy replicas costs a lost zone about 6 ms. | Partly: the slow disk, by [own-disk](own-disk.md); failed targets, by [silent-targets](silent-targets.md); priorities, by [cold-at-full-size](cold-at-full-size.md). |

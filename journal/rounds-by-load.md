@@ -1,5 +1,7 @@
 # Rounds that follow the load, and priorities that change together
 
+**Partly superseded:** the longer rounds [were deleted](#the-longer-rounds-are-deleted).
+
 ## The problem
 
 `lookup-cold` held 1.26 times the release's rate, at no less CPU for a lookup, and a step that fell behind stayed behind for seconds. We looked for changes of structure, since [small trims were used up](lookup-cpu.md).
@@ -105,3 +107,19 @@ Standard `lookup-cold --duration 10s --near 56000` ran in turn on a quiet 32-cor
 A lookup is 15% cheaper, but the held rate is within the release's range. The third new run had four stalls, which we did not trace.
 
 **This may be a step back.** On another such machine, with `--near 48000`, 399d7f06 had held 30,300, 36,100 and 32,100, against the release's 27,000, 22,600 and 25,400. The two commits have not run in turn. The longer rounds are the first suspect, since they spend milliseconds of the 40, so the next search should be without them.
+
+## The longer rounds are deleted
+
+Standard `lookup-cold` ran in turn on a quiet 32-core machine. Each program reused its own folder. No answer was wrong.
+
+| | Held a second per core | µs a lookup at 32,000 a second | `overload`, at twice 56,000 |
+|---|---|---|---|
+| ab2859b0 | 26,400; 29,700; 28,000 | | |
+| ec34f537, with rounds of up to 4 ms | 39,700; 28,000; 23,500 | 44.6, 49.3, 47.4 | 0.54 |
+| **The same with rounds of 1 ms** | 39,700; 35,400; 21,500 | 45.2, 57.7, 54.5 | 0.92 |
+
+They saved up to 15% of the CPU at moderate load, and held no higher rate, as in both earlier tries. The one run each of `overload` was worse with them. So they are gone, and ebc009a0 has the code.
+
+Both new builds fell from run to run, and the release did not. The host was also noisier from the second run on. That fall is larger than any difference between the two builds.
+
+We read the code for two other items of "What is left", and changed nothing. A restart sets the store's inflow to 0, which gives the merging of an idle store for about the first 40 s of the standard stream. But the lab's nodes are idle for longer than that while the readers connect, so a search could not show a gain. The skip bits were not tried.
