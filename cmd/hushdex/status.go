@@ -75,9 +75,9 @@ func withStatus(ctx context.Context, cluster *process.AdminFlags, run func(conte
 	if err != nil {
 		return err
 	}
-	nodes := &status.Nodes{Send: endpoint.Loop.Send}
+	nodes, examiner := &status.Nodes{Send: endpoint.Loop.Send}, new(status.Examiner)
 	endpoint.HandleDirect(loop.OperatorProtocol, nodes.Receive)
 	return withCatalogAt(ctx, endpoint, func(ctx context.Context, catalog *control.Client) error {
-		return run(ctx, func(ctx context.Context) (status.Report, error) { return status.Gather(ctx, catalog, nodes) })
+		return run(ctx, func(ctx context.Context) (status.Report, error) { return status.Gather(ctx, catalog, nodes, examiner) })
 	})
 }

@@ -49,12 +49,12 @@ func RollCall(ctx context.Context, catalog *control.Client) (control.Status, wir
 }
 
 // Gather makes a Report of a RollCall.
-func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report, error) {
+func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes, examiner *Examiner) (Report, error) {
 	cluster, queries, err := RollCall(ctx, catalog)
 	if err != nil {
 		return Report{}, err
 	}
-	examineMembers(ctx, catalog, &cluster)
+	examiner.examineMembers(ctx, catalog, &cluster)
 	silent := nodes.describe(ctx, cluster.Nodes)
 
 	providers, err := admin.Summaries(ctx, wire.Client{Catalog: queries})
