@@ -131,10 +131,19 @@ func TestADamagedCopyOfTheEntriesIsFoundAndReplaced(t *testing.T) {
 	}})
 	c.publish("first")
 	c.order(0, "whole new copy", "archive", "snapshot")
+	// The audit that follows a copy may find the damage first. Only nodes can make a new copy, so they wait until each verify has seen it.
+	for _, node := range c.Role(auth.Node) {
+		node.Freeze()
+	}
 	victim := slices.Max(must(filepath.Glob(filepath.Join(c.folder, "index/*/slots-*/000000"))))
 	check(os.Remove(victim))
-	c.offline(1, must(filepath.Rel(c.folder, victim))+" is missing", "archive", "verify")
-	c.order(1, must(filepath.Rel(c.folder, victim))+" is missing", "archive", "verify")
+	missing := must(filepath.Rel(c.folder, victim)) + " is missing"
+	c.offline(1, missing, "archive", "verify")
+	c.order(1, missing, "archive", "verify")
+	c.order(1, missing, "archive", "verify") // By now the leader surely knows.
+	for _, node := range c.Role(auth.Node) {
+		node.Thaw()
+	}
 	awaitStatus(t, c.Cluster, 0, "Healthy")
 	c.order(0, "can be restored", "archive", "verify")
 	localtest.Eventually(t, func() error {
