@@ -95,6 +95,7 @@ func TestAClientStartsItsPositionsAgainAfterAReindexThatKeptTheName(t *testing.T
 func TestTheFirstLookupWaitsOnlyForURLsThatItNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newManyURLs(t, "a a a~")
+		m.makeRemoteFrom(0) // One on loopback might be a copy.
 		began := time.Now()
 		if got := outcome(t, m.reader(false, false, "")); got != "found" || time.Since(began) > 500*time.Millisecond {
 			t.Errorf("after %v: %s", time.Since(began), got)

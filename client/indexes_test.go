@@ -47,6 +47,12 @@ func newManyURLs(t *testing.T, states string) *manyURLs {
 	return m
 }
 
+func (m *manyURLs) makeRemoteFrom(first int) {
+	for i := first; i < len(m.urls); i++ {
+		m.urls[i] = fmt.Sprint("http://host.invalid:", i)
+	}
+}
+
 func (m *manyURLs) leadTo(states string) { m.states.Store(new(strings.Fields(states))) }
 
 func (m *manyURLs) reader(relayed, pinned bool, expect string) *Client {
@@ -70,8 +76,13 @@ func (m *manyURLs) RoundTrip(r *http.Request) (*http.Response, error) {
 	state := (*m.states.Load())[place]
 	if state == "-" {
 		return nil, errors.New("refused")
+	} else if state == "hung" {
+		<-r.Context().Done()
 	} else if strings.Contains(state, "~") {
 		sleep(r.Context(), 600*time.Millisecond)
+	}
+	if err := r.Context().Err(); err != nil {
+		return nil, err
 	}
 	cluster, name, _ := strings.Cut(strings.TrimRight(state, "~^*+"), ":")
 	id, w, oldRelay := lookup.Identity{Cluster: nameOf(cluster), Index: nameOf(name)}, httptest.NewRecorder(), strings.Contains(state, "*")
@@ -169,8 +180,8 @@ func TestAReaderKeepsOneIndexForLife(t *testing.T) {
 		for _, way := range slices.DeleteFunc([]string{"index", "relay"}, func(way string) bool { return test.Way != "" && test.Way != way }) {
 			synctest.Test(t, func(t *testing.T) {
 				m := newManyURLs(t, test.Steps[0].URLs)
-				for i := 1; test.FirstIsLocal && i < len(m.urls); i++ {
-					m.urls[i] = fmt.Sprint("http://host.invalid:", i)
+				if test.FirstIsLocal {
+					m.makeRemoteFrom(1)
 				}
 				c := m.reader(way == "relay", test.Pin, test.Expect)
 				for _, step := range test.Steps {
@@ -231,6 +242,19 @@ func TestANameMustBeWellFormedAndAgreeWithThePin(t *testing.T) {
 		if c, err := New([]string{"http://index.invalid"}, o); err == nil {
 			c.Close()
 			t.Errorf("%+v was accepted", o)
+		}
+	}
+}
+
+func TestALocalServerThatIsDeadOrHungDoesNotKeepAReaderFromStarting(t *testing.T) {
+	for states, limit := range map[string]time.Duration{"a a -": 100 * time.Millisecond, "a a hung": 2 * time.Second} {
+		for _, expect := range []string{"", "a"} {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now() // by the bubble's clock
+				if got := outcome(t, newManyURLs(t, states).reader(false, false, expect)); got != "found" || time.Since(began) > limit {
+					t.Errorf("at %q, expecting %q: %s after %v", states, expect, got, time.Since(began))
+				}
+			})
 		}
 	}
 }

@@ -6,12 +6,17 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // This file keeps a reader that was given a local copy from sending lookups to the index itself. js/src/sources.ts is its twin.
+
+// If all URLs are on loopback, any may be a copy beside a tunnel to the index, or just a server that hangs.
+// So each has localWait to answer before the first lookup, or half of a shorter timeout.
+const localWait = time.Second
 
 // Sources says what a client's URLs have turned out to lead to. One is set by the end of the first direct lookup that succeeds.
 type Sources struct {
@@ -59,10 +64,11 @@ func (c *Client) unheardSources() []string {
 	})
 }
 
+func isRemote(url string) bool { return !ohttp.IsLoopback(url) }
+
 // awaitedSources returns the URLs that must say what they are before any lookup is sent. A copy that is
 // not running cannot. So beside a copy every URL is awaited, and beside a remote URL any on loopback.
 func (c *Client) awaitedSources() []string {
-	isRemote := func(url string) bool { return !ohttp.IsLoopback(url) }
 	switch unheard := c.unheardSources(); {
 	case c.usesCopy.Load():
 		return unheard
@@ -74,6 +80,11 @@ func (c *Client) awaitedSources() []string {
 
 // settleSources follows a layout's arrival, and returns nil if lookups may be sent.
 func (c *Client) settleSources(ctx context.Context) error {
+	if !c.routed.Load() && !slices.ContainsFunc(c.given, isRemote) {
+		ctx, cancel := context.WithTimeout(ctx, min(localWait, c.options.Timeout/2))
+		defer cancel()
+		_ = c.AskSources(ctx) // the mix is looked for below
+	}
 	_ = c.askSources(ctx, c.awaitedSources()) // A URL may answer another request meanwhile, so the mix is looked for last.
 	awaited := c.awaitedSources()
 	if err := c.mixedSources(); err != nil || len(awaited) == 0 {

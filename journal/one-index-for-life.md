@@ -58,3 +58,18 @@ A direct lookup costs the client what it did in ab2859b0: 3.07 allocations, and 
 ## What no reader can tell
 
 An unnamed reader whose majority is the wrong index gets the same bytes as one that meant it. No reader can tell its index from a cluster that was started from copied folders, restored without `--reindex`, or given `--same-index` while the original runs.
+
+## Two later fixes
+
+**A copy beside a tunnel.** With all URLs on loopback, a reader could not wait for each, since one dead server would keep it from starting. So lookups reached the index until the copy had answered. Now the first lookup waits until each has answered or refused, for up to 1 s. A server that hangs costs that second once.
+
+**A balancer of TCP that alternates between two indexes.** Go keeps its streams and prefers those that answer. `fetch` gives no such choice. The TypeScript client put `Connection: close` on its next try, but Node often sent that on another connection, so it closed good ones and kept the bad. Now a request of its own ends the connection. Each run below had 960 lookups, from 24 apps that ask one at a time, or 12 that ask eight at once.
+
+| Client | Errors, one at a time | Eight at once |
+|---|---|---|
+| The header on the next try | 25, 26, 26 | 54, 59, 53 |
+| The header only once after each wrong answer | 23 | |
+| A request of its own, with a turn of the event loop before it | 28, 8, 23 | |
+| The same, with a turn after it too (chosen) | 0 in five runs | 23, 13, 19 |
+
+Without the second turn, the closing request held the pool's first place each time, so every try took the wrong connection in the second place.

@@ -138,12 +138,8 @@ Seen, and not fixed:
 - A preview of a move misses the entries that nodes have not flushed, for some seconds after a burst.
 - `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. A rebuild asked for `--accept`, and one refusal by `catalog open` was not traced. At 299ca18c three runs held. With seed 11 the same symptom was the generator's fault, and is mended: it ordered a rebuild while a new chain waited for its order, which means that the chain is the older one. We do not know that seed 72 had that cause.
 - A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time. From reading, IPNI's `/metadata` retries past a cap.
-- `TestADamagedCopyOfTheEntriesIsFoundAndReplaced` failed once on busy cores. A newer copy had replaced the damaged one before the second `verify`, which then passed.
-- A named TypeScript client behind one TCP balancer that alternates between two indexes fails about 2% of its lookups, so `clients/wrong-url-fails-named-readers` fails about half of its runs. 24 such apps had 19 errors in 960 lookups, and 25 with the client of 299ca18c. Sending `Connection: close` only once after each wrong answer gave 23.
 - Announces of several KiB can starve each other at a far catalog.
 - A reader of two copies cannot start while one is down, since that URL might be the index's.
-- The TypeScript client's errors quote a URL's password. `fetch` refuses such URLs anyway.
-- From reading, once the status page has been opened, every member tries the archive each second for as long as it is served. Each trial lists the log and reads its last two segments.
 - `chains/deletion-cases` once failed all 23 cases on an overloaded machine, as if its whole cluster had ended. It held in four further runs, and the cause is unknown.
 - An empty member that is still copying votes, though only for a log as new as those that it has surveyed. ab2859b0 does the same.
 

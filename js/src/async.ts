@@ -46,19 +46,24 @@ export function sleep(ms: number, signal: AbortSignal): Promise<void> {
 export class Cached<T> {
   #value: Promise<T> | undefined
   expires = 0
+  /** Set while a fetch is under way. */
+  pending = false
 
   constructor(private readonly fetch: () => Promise<{ value: T; expires: number }>) {}
 
   get(): Promise<T> {
     if (this.#value === undefined || performance.now() >= this.expires) {
       this.expires = Infinity
+      this.pending = true
       this.#value = this.fetch().then(
         ({ value, expires }) => {
           this.expires = expires
+          this.pending = false
           return value
         },
         (error: unknown) => {
           this.expires = 0
+          this.pending = false
           throw error
         },
       )

@@ -19,7 +19,7 @@ import { checkHop, encapsulate, withRelayPin } from './relay.js'
 import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SlowStart } from './slow-start.js'
-import { Sources } from './sources.js'
+import { Sources, localWaitMs } from './sources.js'
 import { Tally, identityIn, nameOf } from './tally.js'
 import { withToken } from './token.js'
 
@@ -63,18 +63,20 @@ const maxDefaultTimeoutMs = 60_000
 /** Lets the providers' records cross a narrow link. No lookup waits for them. */
 const downloadMs = 30_000
 
-function parses(url: string): boolean {
+function parsed(url: string): URL | undefined {
   try {
-    new URL(url)
-    return true
+    return new URL(url)
   } catch {
-    return false
+    return undefined
   }
 }
 
+/** Refuses a password, as `fetch` would, so that later errors can quote the URL. */
 function checkURL(text: string): string {
-  if (!parses(text) || !/^https?:\/\/[^#]+$/i.test(text)) throw new TypeError(`${JSON.stringify(text)} must look like https://host[:port][/path]`)
-  return text
+  const url = parsed(text)
+  if (url !== undefined && url.password === '' && /^https?:\/\/[^#]+$/i.test(text)) return text
+  const shown = text.replace(/^([^:]*:\/\/[^:]*|[^:]*):[^]*@/, '$1:xxxxx@')
+  throw new TypeError(`${JSON.stringify(shown)} must look like https://host[:port][/path]`)
 }
 
 function checkRange(name: string, value: number, max: number): number {
@@ -223,7 +225,7 @@ export class Hushdex {
 
   async #lookUp(query: (bits: number) => Query, signal: AbortSignal, end: number): Promise<Bucket> {
     if (this.#relays === undefined) {
-      if (this.#unsure) await this.#settling.get()
+      if (this.#unsure || this.#settling.pending) await this.#settling.get()
       this.#tally.index()
       this.#sources.check()
       if (this.#tally.expects && this.#urls.length > maxTries) await this.#choosing.get()
@@ -242,7 +244,7 @@ export class Hushdex {
     }
   }
 
-  /** Waits for a silent URL only if the result depends on it. Slower ones still have their say afterwards. */
+  /** Waits for a silent URL only if the result depends on it, or briefly if all are local. Slower ones still have their say afterwards. */
   async #askForNames(): Promise<void> {
     const ask = async (url: string, signal: AbortSignal, tries = 1): Promise<unknown> => this.#layout(url, signal).catch((error: unknown) => {
       if (tries === maxTries || signal.aborted || !hasCode(error, 'unavailable')) throw error
@@ -251,6 +253,8 @@ export class Hushdex {
     const asking = this.#tally.unheard.map((url) => this.#timed((signal) => ask(url, signal)))
     await untilEnough(asking, () => !this.#unsure)
     if (this.#sources.silent || (this.#tally.unsure && asking.length === this.#tally.unheard.length)) await Promise.all(asking) // for its error
+    if (!this.#sources.allLocal || this.#unsure) return
+    await this.#timed(() => untilEnough(asking, () => false), Math.min(localWaitMs, this.#timeout / 2), () => 0).catch(() => undefined)
   }
 
   /** Prefers the first URL that answers for the expected index, since a lookup's tries do not reach them all. Returns whether any did. */

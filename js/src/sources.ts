@@ -1,6 +1,12 @@
 import { HushdexError } from './errors.js'
 import { type Reply, isLoopback } from './http.js'
 
+/**
+ * If all URLs are on loopback, any may be a copy beside a tunnel to the index, or just a server that hangs.
+ * So each has this long to answer before the first lookup, or half of a shorter timeout.
+ */
+export const localWaitMs = 1000
+
 /** Keeps a reader that was given a local copy from sending lookups to the index itself. It is the twin of Go's client/sources.go. */
 export class Sources {
   readonly #urls: readonly string[]
@@ -30,9 +36,13 @@ export class Sources {
     return this.#urls.length > 1 && this.#kinds.size < 2 && (this.silent || this.#awaited() !== undefined)
   }
 
+  get allLocal(): boolean {
+    return this.#urls.every(isLoopback)
+  }
+
   /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and beside a remote URL any on loopback. */
   #awaited(): string | undefined {
-    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has('copy') || (isLoopback(url) && !this.#urls.every(isLoopback))))
+    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has('copy') || (isLoopback(url) && !this.allLocal)))
   }
 
   throwIfMixed(): void {

@@ -1,4 +1,7 @@
 import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import { createServer } from 'node:http'
+import type { AddressInfo, Socket } from 'node:net'
 import { describe, test } from 'node:test'
 import { setTimeout } from 'node:timers/promises'
 import { BHttpEncoder } from 'bhttp-ts'
@@ -12,6 +15,7 @@ interface Case {
   expect?: string
   pin?: boolean
   firstIsLocal?: boolean
+  allAreLocal?: boolean
   private?: boolean
   steps: { urls: string; want: string }[]
 }
@@ -52,12 +56,12 @@ function outcome(index: Hushdex): Promise<string> {
 
 const { cases } = sharedCases('indexes') as { cases: Record<string, Case> }
 void describe('a reader keeps one index for life', { concurrency: true }, () => {
-  for (const [name, { way, expect, pin, firstIsLocal, private: isPrivate, steps }] of Object.entries(cases)) {
+  for (const [name, { way, expect, pin, firstIsLocal, allAreLocal, private: isPrivate, steps }] of Object.entries(cases)) {
     for (const by of way === undefined ? ['index', 'relay'] : [way]) {
       test(`${name}, by ${by}`, async () => {
         let states = steps[0]?.urls.split(' ') ?? []
         let lookups = 0
-        const options: Options = { [by]: states.map((_, i) => `https://${i === 0 && firstIsLocal === true ? 'localhost' : 'host.invalid'}:${String(i + 1)}`), timeout: 60_000 }
+        const options: Options = { [by]: states.map((_, i) => `https://${allAreLocal === true || (i === 0 && firstIsLocal === true) ? 'localhost' : 'host.invalid'}:${String(i + 1)}`), timeout: 60_000 }
         if (pin === true) options.pin = expect === undefined ? plainPin : namedPin(expect)
         else if (expect !== undefined) options.expect = nameOf(expect)
         const index = new Hushdex({ ...options, fetch: (url, init) => {
@@ -75,6 +79,56 @@ void describe('a reader keeps one index for life', { concurrency: true }, () => 
       })
     }
   }
+})
+
+test('a lookup that begins after the index has answered waits for the copy too', async () => {
+  let lookups = 0
+  const index = new Hushdex({ index: ['http://localhost:1', 'http://localhost:2'], expect: nameOf('a'), timeout: 60_000, fetch: (url, init) => {
+    lookups += Number(url.endsWith('/lookup'))
+    return respond(url.includes(':1/') ? 'a' : 'a+~', url, init)
+  } })
+  assert.deepEqual(await Promise.all([outcome(index), setTimeout(200).then(() => outcome(index))]), ['mixed-indexes', 'mixed-indexes'])
+  assert.equal(lookups, 0)
+})
+
+test('a local server that is dead or hung does not keep a reader from starting', async (t) => {
+  for (const hangs of [false, true]) {
+    if (hangs) t.mock.timers.reset()
+    else t.mock.timers.enable({ apis: ['setTimeout'] }) // so that any wait would be for ever
+    const index = new Hushdex({ index: ['http://localhost:1', 'http://localhost:2'], expect: nameOf('a'), fetch: (url) => {
+      if (url.includes(':2/')) return hangs ? new Promise(() => undefined) : Promise.reject(new TypeError('refused'))
+      return Promise.resolve(named(url.endsWith('/layout') ? Response.json({ keys: 50_000_000, cluster: nameOf('a') }) : frames(compact('response')), nameOf('a'), ''))
+    } })
+    assert.equal(await outcome(index), 'found')
+    index.close()
+  }
+})
+
+test('a named reader settles on its index behind a balancer of TCP that alternates', async (t) => {
+  let [connections, strayed] = [0, 0]
+  const clusters = new WeakMap<Socket, string>()
+  const balancer = createServer((request, response) => {
+    const cluster = clusters.get(request.socket) ?? ''
+    if (cluster === 'b') strayed++
+    void respond(request.url === '/download' ? `${cluster}~` : cluster, request.url ?? '', {}).then(async (reply) => {
+      response.writeHead(200, Object.fromEntries(reply.headers))
+      response.end(Buffer.from(await reply.arrayBuffer()))
+    })
+  }).on('connection', (socket) => clusters.set(socket, connections++ % 2 === 0 ? 'b' : 'a')).listen(0, '127.0.0.1')
+  t.after(() => {
+    balancer.close().closeAllConnections()
+  })
+  await once(balancer, 'listening')
+  const url = `http://127.0.0.1:${String((balancer.address() as AddressInfo).port)}`
+  const index = new Hushdex({ index: url, expect: nameOf('a'), timeout: 60_000 })
+  for (let i = 0; i < 40; i++) {
+    await setTimeout(10)
+    // A download takes the good connection for a moment, so the lookup opens another.
+    const download = i === 20 ? fetch(`${url}/download`).then((response) => response.arrayBuffer()) : undefined
+    assert.equal(await outcome(index), 'found')
+    await download
+  }
+  assert.ok(strayed < 20, `the other index got ${String(strayed)} requests`)
 })
 
 // An index that could stop a reader's requests, or add to them, would learn which they are.

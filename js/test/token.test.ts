@@ -34,3 +34,11 @@ test('a token is neither sent in the clear nor quoted', () => {
     assert.throws(() => new Hushdex(options), (error: Error) => error instanceof TypeError && !error.message.includes(token))
   }
 })
+
+test("a URL's password is refused, and not quoted", () => {
+  for (const url of ['https://me:secret@a.invalid', 'http://:secret@a.invalid/x', 'https://me:secret/#@a.invalid', 'me:secret@a.invalid', 'https:/me:secret@a.invalid']) {
+    for (const options of [{ index: url }, { relay: url }]) {
+      assert.throws(() => new Hushdex(options), (error: Error) => error instanceof TypeError && error.message.includes('a.invalid') && !error.message.includes('secret'), url)
+    }
+  }
+})

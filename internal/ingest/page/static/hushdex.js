@@ -38,16 +38,21 @@ var Cached = class {
   fetch;
   #value;
   expires = 0;
+  /** Set while a fetch is under way. */
+  pending = false;
   get() {
     if (this.#value === void 0 || performance.now() >= this.expires) {
       this.expires = Infinity;
+      this.pending = true;
       this.#value = this.fetch().then(
         ({ value, expires }) => {
           this.expires = expires;
+          this.pending = false;
           return value;
         },
         (error) => {
           this.expires = 0;
+          this.pending = false;
           throw error;
         }
       );
@@ -282,13 +287,19 @@ var Tally = class {
 };
 
 // src/connections.ts
+var connectionsFreed = () => new Promise((resolve) => setTimeout(resolve));
 function leavingOtherIndexes(fetch2, tally) {
   const foreign = /* @__PURE__ */ new Set();
   return async (url, init) => {
-    const response = await fetch2(url, foreign.has(url) ? { ...init, headers: { Connection: "close" } } : init);
+    if (foreign.delete(url)) {
+      await connectionsFreed();
+      const ending = { ...init, method: "GET", body: null, cache: "no-store", headers: { Connection: "close" } };
+      await fetch2(url, ending).then((response2) => response2.body?.cancel()).catch(() => void 0);
+      await connectionsFreed();
+    }
+    const response = await fetch2(url, init);
     const from = identityIn(response.headers);
-    if (nameOf(from) === "" || tally.accepts(from)) foreign.delete(url);
-    else foreign.add(url);
+    if (nameOf(from) !== "" && !tally.accepts(from)) foreign.add(url);
     return response;
   };
 }
@@ -1471,6 +1482,7 @@ var SlowStart = class {
 };
 
 // src/sources.ts
+var localWaitMs = 1e3;
 var Sources = class {
   #urls;
   #kinds = /* @__PURE__ */ new Set();
@@ -1494,9 +1506,12 @@ var Sources = class {
   get unsure() {
     return this.#urls.length > 1 && this.#kinds.size < 2 && (this.silent || this.#awaited() !== void 0);
   }
+  get allLocal() {
+    return this.#urls.every(isLoopback);
+  }
   /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and beside a remote URL any on loopback. */
   #awaited() {
-    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has("copy") || isLoopback(url) && !this.#urls.every(isLoopback)));
+    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has("copy") || isLoopback(url) && !this.allLocal));
   }
   throwIfMixed() {
     if (this.#kinds.size < 2) return;
@@ -1528,17 +1543,18 @@ var maxUnderWay = 64;
 var defaultTimeoutMs = 5e3;
 var maxDefaultTimeoutMs = 6e4;
 var downloadMs = 3e4;
-function parses(url) {
+function parsed(url) {
   try {
-    new URL(url);
-    return true;
+    return new URL(url);
   } catch {
-    return false;
+    return void 0;
   }
 }
 function checkURL(text2) {
-  if (!parses(text2) || !/^https?:\/\/[^#]+$/i.test(text2)) throw new TypeError(`${JSON.stringify(text2)} must look like https://host[:port][/path]`);
-  return text2;
+  const url = parsed(text2);
+  if (url !== void 0 && url.password === "" && /^https?:\/\/[^#]+$/i.test(text2)) return text2;
+  const shown = text2.replace(/^([^:]*:\/\/[^:]*|[^:]*):[^]*@/, "$1:xxxxx@");
+  throw new TypeError(`${JSON.stringify(shown)} must look like https://host[:port][/path]`);
 }
 function checkRange(name, value, max) {
   if (!Number.isInteger(value) || value < 1 || value > max) throw new RangeError(`${name} must be a whole number from 1 to ${max}`);
@@ -1673,7 +1689,7 @@ var Hushdex = class {
   }
   async #lookUp(query, signal, end) {
     if (this.#relays === void 0) {
-      if (this.#unsure) await this.#settling.get();
+      if (this.#unsure || this.#settling.pending) await this.#settling.get();
       this.#tally.index();
       this.#sources.check();
       if (this.#tally.expects && this.#urls.length > maxTries) await this.#choosing.get();
@@ -1690,7 +1706,7 @@ var Hushdex = class {
       return this.#ask(void 0, query(longer), signal, end);
     }
   }
-  /** Waits for a silent URL only if the result depends on it. Slower ones still have their say afterwards. */
+  /** Waits for a silent URL only if the result depends on it, or briefly if all are local. Slower ones still have their say afterwards. */
   async #askForNames() {
     const ask = async (url, signal, tries = 1) => this.#layout(url, signal).catch((error) => {
       if (tries === maxTries || signal.aborted || !hasCode(error, "unavailable")) throw error;
@@ -1699,6 +1715,8 @@ var Hushdex = class {
     const asking = this.#tally.unheard.map((url) => this.#timed((signal) => ask(url, signal)));
     await untilEnough(asking, () => !this.#unsure);
     if (this.#sources.silent || this.#tally.unsure && asking.length === this.#tally.unheard.length) await Promise.all(asking);
+    if (!this.#sources.allLocal || this.#unsure) return;
+    await this.#timed(() => untilEnough(asking, () => false), Math.min(localWaitMs, this.#timeout / 2), () => 0).catch(() => void 0);
   }
   /** Prefers the first URL that answers for the expected index, since a lookup's tries do not reach them all. Returns whether any did. */
   async #chooseURL() {
