@@ -220,7 +220,7 @@ func slowDisks(t *testing.T, fronts int, limit func(*disk, float64)) {
 		c.finish()
 		wantHeld(readers, 0, 5900*ms)
 		allowed := c.halfRate() / 2 // as hushdex-lab counts it, although lookups that need no disk could all be answered
-		if got := readers[0].tally(8*second, 10*second).timelyRate + readers[1].tally(8*second, 10*second).timelyRate; got < 0.8*allowed {
+		if got := readers[0].tally(8*second, 10*second).timelyRate + readers[1].tally(8*second, 10*second).timelyRate; got < allowed {
 			c.t.Errorf("TOO SLOW: %.0f timely answers a second, and the disks allow %.0f", got, allowed)
 		} else {
 			c.t.Logf("%.2f of what the disks allow", got/allowed)
