@@ -1,7 +1,9 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -162,13 +164,22 @@ func TestCopiesAndRestoresOutlastKillsAndAFailingStore(t *testing.T) {
 	nodes, expectFirst := c.Role(auth.Node), c.publish("first")
 	c.order(0, "the entries of", "archive", "verify")
 	leader := c.leader()
-	s3.Play(s3test.Slow(300 * time.Millisecond))
+	slow := s3test.Slow(300 * time.Millisecond)
+	beforeKills, killed := context.WithCancel(t.Context())
+	defer killed()
+	s3.Play(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/slots-") { // or the copy could end between two runs of status
+			<-beforeKills.Done()
+		}
+		slow(w, r, server)
+	})
 	snapshot := exec.CommandContext(t.Context(), localtest.Binary(t), "archive", "snapshot", "--dir", c.Dir)
 	snapshot.Stderr = t.Output()
 	check(snapshot.Start())
 	awaitStatus(t, c.Cluster, 0, "a new one is at")
 	leader.Kill()
 	nodes[0].Kill()
+	killed()
 	startAll(t, leader, nodes[0])
 	if err := snapshot.Wait(); err != nil {
 		t.Fatal("archive snapshot: ", err)
