@@ -274,7 +274,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [machines-with-a-control](machines-with-a-control.md) | On 249 machines p99 was 24 ms, and a bare program's beside it 21, so the tail is the hosts'. A hot key needed its requests 12 ms apart. | |
 | [where-the-time-goes](where-the-time-goes.md) | At full size a node costs 1.2 times a bare program, since both pay for messages. More load and a hot key fill machines with packets, so each sender keeps a hot key at one replica. | |
 | [upgrade-on-machines](upgrade-on-machines.md) | A rolling upgrade from ab2859b0 under 250,000 lookups a second, on 24 nodes of four cores. | |
-| [two-billion-hashes](two-billion-hashes.md) | Two billion hashes on 249 and 909 nodes, through every event, beside a control. | |
+| [two-billion-hashes](two-billion-hashes.md) | No wrong answer on 249 and 909 nodes, through an upgrade and faults. The tail missed 40 ms, at 1.2 times the control's. | |
 | [figures-from-the-manual](figures-from-the-manual.md) | Measurements that were cut from the manual, as they were published: the gateway, ingestion, the store, faults, and separate machines before one hop. | |
 | [rules-from-the-manual](rules-from-the-manual.md) | The finer rules and bounds of rounds, leases, pairs, ingestion and the lab, which left the manual when it was cut to 24,000 words. | By [a-newcomers-walk](a-newcomers-walk.md). |
 | [design-details-from-the-manual](design-details-from-the-manual.md) | The constants and corner cases of rounds, routing, the queue and the store, and the cost of each fault, which left the design pages when those were rewritten. | |
