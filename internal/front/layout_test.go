@@ -130,6 +130,19 @@ func TestAPrefixIsCalledTooShortOnlyWithAnEstimateForALongerOne(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatIsBehindGivesNoEstimateThatItHasOutgrown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(100)
+		c.frame(c.nodes[0].post(high).Body)
+		c.fill(100_000)
+		c.nodes[0].noLease.Store(true)
+		if answers, header, _ := c.frame(c.nodes[0].post(everything).Body); header.Keys < 100_000 {
+			t.Errorf("it said %v and %d keys", answers[0].Status, header.Keys)
+		}
+	})
+}
+
 func TestAFrontListsTheNodesForOlderReadersWithoutNamingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.Compact)

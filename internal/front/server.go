@@ -287,7 +287,7 @@ func (s *Server) published(answers bool) index.Position {
 	return s.replica.Published()
 }
 
-// header leaves out the estimate of a replica that is behind. One that is still replaying its log
+// header never gives the estimate of a replica that is behind, unless a peer's is lower. One that is still replaying its log
 // has a small part of its keys, and would talk readers into prefixes that are far too short.
 func (s *Server) header(behind bool) lookup.Header {
 	p := s.placement.Load()
@@ -295,8 +295,10 @@ func (s *Server) header(behind bool) lookup.Header {
 		return lookup.Header{}
 	}
 	h := lookup.Header{Format: p.Format, MapVersion: p.Version, Keys: s.keys()}
-	if behind {
-		h.Keys = s.forwarder.keys.Load()
+	if heard := s.forwarder.keys.Load(); behind && heard == 0 {
+		h.Keys = 0
+	} else if behind { // A node that seldom forwards may have heard that long ago.
+		h.Keys = max(h.Keys, heard)
 	}
 	return h
 }

@@ -62,6 +62,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [crash-loses-note-of-removal](crash-loses-note-of-removal.md) | A worker's crash lost the note of an acknowledged removal. |
 | [crowding-counts-removed](crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [crowding-counts-repeats](crowding-counts-repeats.md) | Repeats used up the crowding quota. |
+| [cut-off-node-gives-old-estimate](cut-off-node-gives-old-estimate.md) | A node that was cut off talked a reader into a short prefix, and called that too large. |
 | [cut-server-empties-stock-answers](cut-server-empties-stock-answers.md) | IPNI's own reader said "nobody" when its server was cut off for seconds. |
 | [cut-worker-refuses-stock-reader](cut-worker-refuses-stock-reader.md) | One of two workers lost its outgoing HTTP, and go-libipni's reader was refused everywhere. |
 | [damaged-copy-has-no-fallback](damaged-copy-has-no-fallback.md) | One damaged part blocked a restore, although an older copy was sound. |
