@@ -363,6 +363,7 @@ func TestALocalCopyThatIsCutOffRefusesByItsMonotonicClock(t *testing.T) {
 	}
 	p.remove("c")
 	p.publish()
+	awaitReplays(replays.Load() + 1) // A reply that was made before the removal would rightly let the copy lag.
 	link.tamper.Store(nil)
 	r.expect(hashes)
 }
