@@ -54,7 +54,7 @@ The flood itself gets next to nothing: 1,000 to 3,000 answers a second, since th
 | **The router keeps sending** | 12, 9, 15, 17 | 75, 62, 74, 75 |
 | That, and a reader that was refused lately is refused again at once | 19, 6, 16, 6 | 78, 53, 81, 54 |
 
-The gain is small, and it is in the client. A first version applied to every silent server. That sent a stalled one 41 requests where a test allows 16.
+The gain is small, and it is in the client. A first version applied to every silent server. That sent a stalled one 41 requests where a test allows 16. The change also let the simulation's `TestSlowDisks` pass with a planted bug, so that now requires all that the disks allow, in place of 0.8.
 
 **What would reach the target breaks a promise.** With a limit of 5 ms in an overload, a patience of 50 ms after any refusal and no retries, one step at 88,000 a second had 40,000 timely, 600 late and 99% refused promptly. The other step of that variant was void, and had 78%. But one reader's flood would then get another's short backlog refused, which the simulation forbids.
 

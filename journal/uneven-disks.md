@@ -51,3 +51,20 @@ At each jump the depth fell to four, and then grew by a quarter every 0.1 s. The
 | **The same, for a whole series of cuts** | 0 | 0 | 0 | Chosen |
 
 On 18 models of disks that do queue, with 1 to 16 channels and a delay that jumps, the change altered no figure. No real disk was tried.
+
+## A queue that drains passed for distance
+
+`TestAFloorHoldsAtTheDisksBehindAFront` failed about once in 40 runs, with a request of 42 ms against a limit of 40. No commit had caused that. When the flood left a node alone for a moment, the queue at its disk drained, and the last four reads counted as idle ones. That allowed a deeper queue, whose last reads were slower still: from 7 slots to 29 in 0.7 s. A reader within its floor cannot pass reads that are under way.
+
+Each rule ran on the models above with other seeds too. Cells count the seeds that fail a test's limit.
+
+| A read that ends with few under way, but overlapped a crowd | Disks without a queue | The overloaded disk | The front's test: worst request of 150 runs, ms |
+|---|---|---|---|
+| Counts in full, as before | 0 of 20 | 7 of 30 | 44, and 40 or more in 4 runs |
+| Does not count | 4 of 6 | 0 of 30 | |
+| Counts only at the least depth | 0 of 6 | 6 of 30 | |
+| Counts for its time since the crowd | 6 of 6 | 0 of 30 | |
+| That, or the idle time if that is more | 2 of 6 | 0 of 30 | 36 |
+| **That, unless a later read has passed it** | 1 of 20 | 0 of 30 | 34 |
+
+The chosen rule's one failure refused 10% where 5% are allowed, on the disk of which most reads take 100 ms.

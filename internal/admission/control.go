@@ -56,7 +56,9 @@ type Depth struct {
 	peak int
 	// idle is a moving average of the time that reads take when few are under way. A disk may be far away, and not busy.
 	idle time.Duration
-	cut  cut
+	// crowdedAt is when more were last under way, and lastBegan when the read began that finished last.
+	crowdedAt, lastBegan time.Time
+	cut                  cut
 	// The period since then has had so many reads and waits for a core. Of the reads, slow took longer than allowed.
 	since        time.Time
 	reads, cores mean
@@ -90,9 +92,7 @@ func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
 	} else if slots := d.Slots(); d.cut.from == 0 && 2*underWay >= slots && slots < d.most() {
 		d.added++
 	}
-	if underWay <= minReads {
-		d.idle += (took - d.idle) / 8
-	}
+	d.noteIdle(took, underWay, now)
 	d.peak, d.slowest = max(d.peak, underWay), max(d.slowest, took)
 	elapsed := now.Sub(d.since)
 	if elapsed < period {
@@ -108,7 +108,21 @@ func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
 	} else if slots >= min(d.cut.from, maxReads) {
 		d.cut = cut{}
 	}
-	*d = Depth{added: min(max(slots, minReads), max(2*d.peak, maxReads), d.most()) - maxReads, coreCount: d.coreCount, idle: d.idle, cut: d.cut, since: now}
+	*d = Depth{added: min(max(slots, minReads), max(2*d.peak, maxReads), d.most()) - maxReads, coreCount: d.coreCount, idle: d.idle, crowdedAt: d.crowdedAt, lastBegan: d.lastBegan, cut: d.cut, since: now}
+}
+
+// noteIdle counts a read if few are under way. The last reads of a queue that drains look so too, and would deepen the next queue.
+// So one that was not passed by a later read raises the idle time only by what it took after the crowd had gone.
+func (d *Depth) noteIdle(took time.Duration, underWay int, now time.Time) {
+	began := now.Add(-took)
+	if !began.Before(d.lastBegan) {
+		took = min(took, max(d.idle, now.Sub(d.crowdedAt)))
+	}
+	if d.lastBegan = began; underWay > minReads {
+		d.crowdedAt = now
+	} else {
+		d.idle += (took - d.idle) / 8
+	}
 }
 
 func (d *Depth) allowed() time.Duration { return max(slowRead, d.idle*3/2) }

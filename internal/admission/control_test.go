@@ -115,3 +115,20 @@ func TestAfterALullOnlyAQuickDiskGetsAllItsSlotsAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// The last reads of a burst end with few under way, but have waited behind all the others.
+func TestAQueueThatDrainsDoesNotPassForADistantDisk(t *testing.T) {
+	const each = 2 * time.Millisecond
+	var d Depth
+	now := time.Unix(1_800_000_000, 0)
+	for burst := range 200 {
+		reads := d.Slots()
+		for i := range reads {
+			now = now.Add(each)
+			d.Read(time.Duration(i+1)*each, reads-i, now)
+		}
+		if burst > 20 && time.Duration(d.Slots())*each > 3*slowRead {
+			t.Fatalf("after %d bursts, a disk that takes %v for each read has %d slots", burst, each, d.Slots())
+		}
+	}
+}
