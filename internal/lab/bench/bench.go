@@ -106,6 +106,8 @@ type Options struct {
 	Hashes uint64
 	// Contexts is how many contexts hold them.
 	Contexts int
+	// Providers is how many share those, or 0 for the standard number.
+	Providers int
 	// RealRecords is synth.Config's option of that name.
 	RealRecords bool
 	// Ads is the length of a chain that a benchmark times.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/platform/race"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
@@ -19,6 +20,9 @@ func TestBenchmarksShareAFolder(t *testing.T) {
 	o := Options{
 		Quick: true, Hashes: 5000, Contexts: 500, Plain: true, Format: index.IPNI, Rate: 100, Gateways: 2, Apps: 10, RecordsMiB: 1, Nodes: 3, Ads: 60, Duration: time.Second, Idle: true, Cached: 1,
 		Dir: t.TempDir(), Binary: localtest.Binary(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	if race.Enabled { // Pebble then takes a stack trace for each read, and the leader cannot list 420 in time. See journal/open-leads.md.
+		o.Providers = 42
 	}
 	run := func(name string) (Report, error) {
 		return All[slices.IndexFunc(All, func(b Benchmark) bool { return b.Name == name })].Run(t.Context(), o)

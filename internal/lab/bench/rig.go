@@ -131,7 +131,7 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 
 	// In a tiny world, planning a stream of full length would take millions of advertisements.
 	c.Seed, c.Hashes, c.Contexts, c.Stream = r.Seed, r.Hashes, r.Contexts, min(streamHashes, 1000*r.Hashes)
-	c.RealRecords = r.RealRecords
+	c.RealRecords, c.Providers = r.RealRecords, cmp.Or(c.Providers, r.Providers)
 	c.Take, err = r.nextTake()
 	if err != nil {
 		return err
