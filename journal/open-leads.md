@@ -135,7 +135,7 @@ Thinly tested:
 Seen, and not fixed:
 
 - In a rolling restart, stopping the second zone of nodes 10 s after the first was back [refused some lookups](upgrade-on-machines.md#the-upgrade). `can-stop` knows nothing of cold caches.
-- Under the race detector, `TestBenchmarksShareAFolder` has 42 providers, and 420 otherwise. With 420 it passed three runs after listing became cheaper, and then failed two on busy cores, since `/providers` took over 5 s after a restart. In a profile, two thirds of applying steps was the stack trace that Pebble takes in such builds for each file that it opens.
+- Under the race detector, `TestBenchmarksShareAFolder` has 42 providers, and 420 otherwise. With 420 it passed three runs after listing became cheaper, and then failed three on a busy machine, since `/providers` took over 5 s after a restart. In a profile, two thirds of applying steps was the stack trace that Pebble takes in such builds for each file that it opens.
 - The chart's test once failed on a busy machine because `status` found a problem before the upgrade. Its log did not show which, and two more runs passed.
 - A preview of a move misses the entries that nodes have not flushed, for some seconds after a burst.
 - `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. A rebuild asked for `--accept`, and one refusal by `catalog open` was not traced. At 299ca18c three runs held. With seed 11 the same symptom was the generator's fault, and is mended: it ordered a rebuild while a new chain waited for its order, which means that the chain is the older one. We do not know that seed 72 had that cause.
