@@ -266,6 +266,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a: 7,054 cold lookups a second per core against 2,245. Apps fell from 8,522 to 7,143. | Mostly, by [third-figures](third-figures.md). |
 | [third-figures](third-figures.md) | Every run behind the figures of def3fb5: 8,664 cold lookups a second per core against 1f2b03a's 2,093, and 14,816 with nice 10. Its events ran at a quarter of the size. | Partly, by [fourth-figures](fourth-figures.md). |
 | [fourth-figures](fourth-figures.md) | The runs since f9691e9. Most at the standard size were lost to a crowded machine. | Its 1,100 for relayed lookups was the generator's limit: see [void-steps](void-steps.md). |
+| [fifth-figures](fifth-figures.md) | Every run behind the manual's figures, in turn with ab2859b0, and the tables that they replaced. About half of the benchmarks ran. | |
 | [cost-of-fixes](cost-of-fixes.md) | In turn with 202b94c, cached lookups are as fast. Cold ones and ingestion may cost a tenth more, within the noise. | |
 | [first-scale-runs](first-scale-runs.md) | 92966d8 served 250,000 lookups a second from 2 billion hashes on 72 machines, at a p99 of 25 to 30 ms. 249 held 44% of what 12 did, for each node. | By [real-readers-at-scale](real-readers-at-scale.md), which has harder readers. |
 | [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced, see [one-hop](one-hop.md). |

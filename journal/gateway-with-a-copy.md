@@ -20,7 +20,7 @@ A copy answers 404 for the records. That keeps gateways of every release from ho
 
 ## The p99 misses its target
 
-`bench copy` wants 2 ms at 6,250 lookups a second, on one core that also follows the index. [The figures](../docs/performance.md#on-a-local-copy) are 6.1 to 6.4 ms. Most single seconds have 1.5 to 3.5 ms, and a fifth to a third have 5 to 10.
+`bench copy` wants 2 ms at 6,250 lookups a second, on one core that also follows the index. [The figures](fifth-figures.md#on-a-local-copy) are 6.1 to 6.4 ms. Most single seconds have 1.5 to 3.5 ms, and a fifth to a third have 5 to 10.
 
 The tries below had 34 million entries, on a machine too busy to compare tails. Each is one to four runs.
 

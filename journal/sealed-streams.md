@@ -63,7 +63,7 @@ An operator that knows a reader's times to the relay's 4 ms names 27% of its dow
 
 ## Cost
 
-[Performance](../docs/performance.md#through-a-relay) has the figures. At 2,500 a second a gateway's lookup went from 237 µs in a front to 129, and from 400 in the relay to 93. Apps gain only from the second hop's streams: 235 to 155, and 293 to 131. So of the front's gain, about three quarters is the streams, and a quarter the named records.
+[A later entry](fifth-figures.md#through-a-relay) has the figures. At 2,500 a second a gateway's lookup went from 237 µs in a front to 129, and from 400 in the relay to 93. Apps gain only from the second hop's streams: 235 to 155, and 293 to 131. So of the front's gain, about three quarters is the streams, and a quarter the named records.
 
 X25519, in three runs on a busy EPYC:
 
