@@ -43,7 +43,8 @@ def test():
         nft("add table inet slow; add chain inet slow in { type filter hook input priority 0; }")
         nft("add rule inet slow in tcp dport %d meta length gt 600 limit rate over 500 kbytes/second drop" % followers[0].mesh_port)
         provider.publish("bulk", hashes("bulk", 500_000))
-    c.await_healthy()
+    the_fault = ("behind the leader", "cannot write to the archive")  # Status names it too, so waiting for Healthy would wait it out.
+    wait("a cluster with no other problem", lambda: all(any(words in p for words in the_fault) for p in c.status().get("problems") or []), 60)
     first = c.admin("can-stop", leader.name, check=False)
     if first.returncode:
         if MODE == "archive":
