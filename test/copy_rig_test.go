@@ -278,27 +278,29 @@ func (w *copyWorkload) readUnchecked(p *local.Process) (stop func()) {
 }
 
 // audit requires right answers for a sample of every advertisement so far, in one pass in which the copy is never unavailable.
-// The audit's own load is more than a copy with the race detector can take, so a lookup that it sheds is repeated.
+// Its own load is more than a copy with the race detector can take, so it goes on after a lookup is shed.
 func (w *copyWorkload) audit(p *local.Process) {
 	w.t.Helper()
 	awaitCopy(w.t, p)
 	w.holdTo(p)
-	once := w.finder(p, 0)
-	find := func(h synth.Hash, done func(error)) {
-		err := once.Wait(h)
-		for try := 1; try < 10 && errors.Is(err, client.ErrOverloaded); try++ {
-			time.Sleep(time.Duration(try) * 100 * time.Millisecond)
-			err = once.Wait(h)
-		}
-		done(err)
-	}
+	find := w.finder(p, 0)
 	hashes := slices.Concat(w.world.Base, w.publishers.Released(w.world.Stream)).Sample(rand.New(rand.NewPCG(1, 1)))
+	var passed sync.Map
 	localtest.Eventually(w.t, func() error {
-		right, err := load.Audit(w.t.Context(), hashes, find)
+		left := slices.DeleteFunc(slices.Clone(hashes), func(h synth.Hash) bool { _, found := passed.Load(h); return found })
+		right, err := load.Audit(w.t.Context(), left, func(h synth.Hash, done func(error)) {
+			find(h, func(err error) {
+				if err == nil {
+					passed.Store(h, nil)
+				}
+				done(err)
+			})
+		})
 		if w.answered.Add(right); errors.Is(err, load.ErrWrong) {
 			w.t.Fatal(err)
-		} else if err != nil {
-			w.t.Logf("the audit starts again after %d of %d hashes: %v", right, len(hashes), err)
+		} else if err != nil && !errors.Is(err, client.ErrOverloaded) {
+			w.t.Logf("the audit starts again: %v", err)
+			passed.Clear()
 		}
 		return err
 	})
