@@ -18,7 +18,7 @@ def can_stop(c: Cluster, load: Load) -> None:
     c.healthy(60)
     stops = 0
     with load.calm("only what can-stop allowed"):
-        while time.time() - c.began < SECONDS + 40:
+        while time.time() - c.began < (SECONDS + 40 if stops >= 10 else 400):
             up, down = [p for p in c.servers() if p.running()], [p for p in c.servers() if not p.running()]
             if rng.random() < 0.15:
                 zone = rng.choice("abc")
@@ -61,7 +61,8 @@ def unequal(c: Cluster, load: Load) -> None:
         groups, shards = c.groups(), c.status()["map"]["shards"]
         for number, group in groups.items():
             share = sum(x["Last"] - x["First"] + 1 for x in shards if x["owner"] == number) / 65536
-            if abs(share - capacity(group) / sum(map(capacity, groups.values()))) > 0.005:
+            total = sum(map(capacity, groups.values()))
+            if abs(share * total - capacity(group)) > len(groups):  # The catalog rounds each capacity up by a MiB.
                 load.note(f"group {number} of {capacity(group)} MiB has {share:.3f}", fault="share-not-by-capacity(N16)")
 
     for p in c.nodes:
