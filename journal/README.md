@@ -293,6 +293,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 |---|---|---|
 | [machines](machines.md) | Power cuts, partitions, clock jumps and slow disks on eleven machines: none of 800,000 answers was wrong. | |
 | [independent-check](independent-check.md) | Two harnesses that share no code with the lab. The first found seven faults, and the second that a frozen front stopped a relay. | |
+| [independent-check-rules-7](independent-check-rules-7.md) | Recorded runs of copies, keys, upgrades, allowed stops and unequal groups, and all six releases' data. Nothing was lost. It found three bugs, of which one let a revoked key read. | |
 | [read-path-check](read-path-check.md) | Bad neighbours caused no wrong answer, but failed up to 89% of honest lookups. A pacer for heavy addresses cured most of that. | Partly: its cures, by [one-queue](one-queue.md) and [one-server](one-server.md). |
 | [leases-and-passing-check](leases-and-passing-check.md) | Peer leases, pairs, passing and the fast scan gave no wrong answer. Two faults of the product were mended, and one of a scenario. | Partly: passing and the event loops are gone, see [one-hop](one-hop.md) and [one-queue](one-queue.md). |
 | [wrong-answers-check](wrong-answers-check.md) | The second check found eight faults, among them a removal that a fork lost. | Partly: what it left open, by [forks](forks.md), [address-classes](address-classes.md) and [bounded-buckets](bounded-buckets.md). |

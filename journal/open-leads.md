@@ -15,6 +15,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 - On 282 machines, one gateway of 32 once needed over 33 s to copy the records, where others need about 15. A node was lost at about that time.
 - The chain generator [found one bug](stricter-generator.md) on seeds 903 to 932. Earlier runs found a wait of the index about once in 20 seeds, so more are possible. Seeds from 933 on are unused.
 - The generator's seed 610 once left `catalog open` waiting at an old head, and world 634000 a chain `in-progress` with no lag. Neither has repeated, and [bugs with the same symptoms](rebuilds-with-mirrors.md#the-generators-failures) are fixed.
+- In all four runs of the recorded scene `keys`, lookups beside a frozen server failed after up to 13 s, not 5. Late replies probably [count as a narrow link](independent-check-rules-7.md#what-failed), which lengthens the default timeout.
 
 ## Suspected from reading
 
@@ -31,7 +32,7 @@ These are suspicions that no test shows yet, and ideas for speed. Those that cou
 
 - A server that is slow for every answer delays its new advertisements by about 10 s a turn, while it has [postponed entries](postponed-entries.md).
 - A pass over postponed entries stays at one that hangs for up to 15 minutes, which may delay `catalog open`.
-- Elections less than 70 s apart put off the expiry of every [tombstone](tombstones.md).
+- Elections less than 70 s apart put off the expiry of every [tombstone](tombstones.md), the deletion of rows, and their migration after an upgrade. So does a conversion of contexts, for the last two. Nothing shows how far the migration is.
 - A publisher that is down throughout an import [gets no permission](serving-and-signing.md) until another run.
 
 ## Thinly tested
