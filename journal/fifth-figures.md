@@ -68,6 +68,50 @@ The events had `--rate 56000`, which is ec34f537's median on the first machine. 
 | `replay --only shared` | 125 s. The first acknowledgement came at 87.6 s, and the kill at 104. | Held, at 39.9 ms. The servers' cores were 92% busy. |
 | `remove --duration 30s` | 0.50 s for 67,108,864 entries. 4% of the space was back after 30 s. | Held, at 21 ms |
 
+## The third machine: the headline again
+
+The lab was that of dfa87bdc. `lookup-cold` had the first machine's flags, and each program kept one folder throughout. `lookup` had `--duration 10s --near 650000 --cpu-at 256000`, and ran last.
+
+| Benchmark | Program | Held a second per core | µs at the fixed rate | Steps |
+|---|---|---|---|---|
+| `lookup-cold` | ab2859b0 | 26,400 | 56.5 | 56: **48.1** (34.8); 52.8: **60.4** (37.2); 47: 22.5 (38.9); 49.8: 23 (37.7); 52.8: 20.5 (35.7); 56: **71.7** (34.9) |
+| `lookup-cold` | dfa87bdc | 33,300 | 53.6 | 56: 37.9 (35); 59.4: 39.9 (33); 66.7: **50.2** (29.6); 62.9: **65.5** (31.4); 62.9: 30.2 (30.6); 66.7: 36.9 (29.1); 74.9: **64.5** (26.1); 70.7: **81.9** (27.9); 70.7: **56.3** (28) |
+| `lookup-cold` | ab2859b0 | 26,400 | 58.3 | 56: **65.5** (35.6); 52.8: **102** (37.7); 47: 33.8 (40); 49.8: 28.2 (38.6); 52.8: 37.9 (36.5); 56: **104** (36.7) |
+| `lookup-cold` | dfa87bdc | 28,000 | 52.3 | 56: 18.9 (34.6); 59.4: **53.2** (32.9); 59.4: **48.1** (32.7) |
+| `lookup-cold` | ab2859b0 | 28,000 | 52.0 | 56: 36.9 (34.4); 59.4: **44** (32.9); 59.4: **86** (33.6) |
+| `lookup-cold` | dfa87bdc | 28,000 | 51.1 | 56: 34.8 (34.8); 59.4: **64.5** (32.9); 59.4: **88.1** (33.7) |
+| `lookup-cold` | dfa87bdc | 29,700 | 55.5 | 56: **229** (57.6); 52.8: **75.8** (40.2); 47: **88.1** (45.8); 37.2: 18.4 (49.9); 39.5: 24.1 (48.7); 43.1: 18.4 (43.1); 45: 21.5 (42.4); 47: 18.9 (40); 49.8: 22.5 (38.7); 52.8: 29.2 (36.3); 56: 21 (34.3); 112: **344** (34.8); 59.4: 34.8 (32.7); 62.9: **172** (32.9); 62.9: **123** (33.4) |
+| `lookup-cold` | dfa87bdc | 29,700 | 55.6 | 56: 22.5 (34.4); 59.4: 20 (32.1); 66.7: **45.1** (29.6); 62.9: **156** (33.7) void; 62.9: **135** (34.1); 62.9: **92.2** (32.1) |
+| `lookup` | dfa87bdc | 102,000 | 19.2 | 650: **152** (10.1); 613: 16.1 (9.45); 650: **131** (9.23) |
+
+| At the held rate | ab2859b0 | dfa87bdc |
+|---|---|---|
+| Nodes' cores | 1.67, 1.71, 1.72 | 1.74, 1.74, 1.76, 1.76, 1.74 |
+| Catalog's cores | 0.12, 0.11, 0.10 | 0.10, 0.11, 0.10, 0.10, 0.09 |
+| Workers' cores | 0.08, 0.10, 0.09 | 0.08, 0.07, 0.07, 0.06, 0.06 |
+| Disk reads a lookup | 0.68, 0.71, 0.72 | 0.62, 0.62, 0.64, 0.66, 0.58 |
+| Bytes a lookup | 2,260 to 2,280 | 1,740 to 1,780 |
+
+The medians are 29,700 and 26,400. No run fell to the first machine's 21,500 or 23,500, and none reached its 39,700. The release held about the same on both machines, so **we cannot rule out that a change between ec34f537 and dfa87bdc lowered the best case.** Those two did not run in turn. The fourth run's first three steps failed at a higher cost a lookup, which we did not trace.
+
+The other runs had `--rate 59360`, the median above, except for the last two.
+
+| Run | Result |
+|---|---|
+| `size` | 32.9 for both programs, and 36.6 with 2^25 hashes |
+| `overload --only mix --duration 10s` | 0.70, with 84% of the rest refused within 100 ms |
+| `guarantee --only key` | 24.6 ms, and none of the gateway's 356,160 lookups refused. The apps could send 35% of the flood, and 96% of that was refused. Only 1,330 of their answers were timely. |
+| `failover` | Worst one-second p99 in ms: a node killed 21, frozen 16, slow 16; a front killed 30; a zone lost 25; leaders killed 24. The rate was held. It has 4 cores and 2 fronts, whose own held rate was not searched for. |
+| `slow-disk` | 15 ms as usual, and 19.5 with one disk at a tenth. With all at half, the disks allowed 71% of the lookups, 78% of those were timely, and 187,115 were refused. |
+| `node-cold --only memory --node-cores 16 --hashes 33554432 --duration 10s --near 330000` | **No result.** The machine's cores waited 1,241 s for the host's, the search kept repeating its steps, and we stopped it at 265 s. p99 was 26 ms at 219,000 a second, 40 to 90 at 277,000, and 74 to 344 at 311,000. |
+| `many-chains --only usual,peak,overload --duration 30s` | Below |
+
+| Offered a second | Acknowledged | p50, p99 in s | Quiet chains' longest, s | Cores: catalog, workers, nodes | Lookups |
+|---|---|---|---|---|---|
+| 2,000 | 2,014 | 0.18, 0.32 | 0.32 | 3.5, 2.4, 0.8 | Held |
+| 10,000 | 9,445 | 3.0, 7.0 | 0.68 | 7.0, 5.9, 1.2 | Held |
+| 30,000 | 8,186 | 24, at least 51 | 1.15 | 6.9, 7.5, 1.2 | Void: the generator sent 4.2% of a window's lookups late. |
+
 ## On a busy machine
 
 These shared a machine with builds and tests. `uploads --uploads 400000 --cores 2` ran in turn, with one core for the lab:
