@@ -38,12 +38,14 @@ var copySeconds = flag.Int("copy-seconds", 0, "how much longer to watch the requ
 
 func awaitLog(t *testing.T, p *local.Process, text string) {
 	t.Helper()
-	localtest.Eventually(t, func() error {
-		if !bytes.Contains(must(os.ReadFile(p.Log)), []byte(text)) {
-			return fmt.Errorf("%s has not logged %q", p.Name, text)
-		}
-		return nil
-	})
+	localtest.Eventually(t, func() error { return checkLog(p, text) })
+}
+
+func checkLog(p *local.Process, text string) error {
+	if !bytes.Contains(must(os.ReadFile(p.Log)), []byte(text)) {
+		return fmt.Errorf("%s has not logged %q", p.Name, text)
+	}
+	return nil
 }
 
 // awaitRise waits until a metric has risen.
@@ -125,15 +127,19 @@ func TestALocalCopyGivesNoWrongAnswerUnderFaults(t *testing.T) {
 				return slices.Concat(reply[:len(reply)/2], []byte{^reply[len(reply)/2]}, reply[len(reply)/2+1:])
 			}
 			cache.tamper.Store(&lie)
-			awaitCopy(t, p)
 			lieOfHeads := func(r *http.Request, reply []byte, earlier [][]byte) []byte {
 				if r.URL.Path != export.HeadPath { // The log names only the first of a run of failures.
 					return reply
 				}
 				return lie(r, reply, earlier)
 			}
-			link.tamper.Store(&lieOfHeads)
-			awaitLog(t, p, "no live reply")
+			localtest.Eventually(t, func() error { // A busy exporter's refusal can begin that run too.
+				link.tamper.Store(nil)
+				awaitCopy(t, p)
+				link.tamper.Store(&lieOfHeads)
+				time.Sleep(5 * time.Second)
+				return checkLog(p, "no live reply")
+			})
 			link.cut.Store(true)
 			restart(func() {})
 			awaitPage(t, p, "/ready", http.StatusServiceUnavailable, "waiting for the exporter")
