@@ -138,6 +138,7 @@ Seen, and not fixed:
 - In a rolling restart, stopping the second zone of nodes 10 s after the first was back [refused some lookups](upgrade-on-machines.md#the-upgrade). `can-stop` knows nothing of cold caches.
 - Under the race detector, `TestBenchmarksShareAFolder` has 42 providers, and 420 otherwise. With 420 it passed three runs after listing became cheaper, and then failed three on a busy machine, since `/providers` took over 5 s after a restart. In a profile, two thirds of applying steps was the stack trace that Pebble takes in such builds for each file that it opens.
 - The chart's test once failed on a busy machine because `status` found a problem before the upgrade. Its log did not show which, and two more runs passed.
+- Of 844 cases in `test/finds` that ran at 3cf3873b on a crowded machine, five did not hold and are not explained. `guards/overloaded-front-answers-late` and `clients/dead-group-storms-nginx BALANCER=haproxy` also fail under such load at 299ca18c. `guards/overload-stalls-ingestion` acknowledged too little. `publish/check-outlasts-memory` and `tools/forgotten-removal-shows-old-metadata` ran out of time in their set-up. `clients/slow-node-keeps-large-answer` failed one run of two besides. That sweep did not reach `catalog/`, `store/` and a few others.
 - A preview of a move misses the entries that nodes have not flushed, for some seconds after a burst.
 - `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. A rebuild asked for `--accept`, and one refusal by `catalog open` was not traced. At 299ca18c three runs held. With seed 11 the same symptom was the generator's fault, and is mended: it ordered a rebuild while a new chain waited for its order, which means that the chain is the older one. We do not know that seed 72 had that cause.
 - A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time. From reading, IPNI's `/metadata` retries past a cap.
