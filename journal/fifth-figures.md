@@ -249,3 +249,7 @@ So gateways reach the target of 10,000 a core in these short runs, and apps **mi
 | `slow-disk`, worst one-second p99 in ms | Quick, busy | 26 | – | 40: met |
 
 Seven events also ran at a larger size, six clusters at a time on one disk, which filled up. [All seven missed their targets](fourth-figures.md#six-clusters-on-one-disk). They need a run alone.
+
+## The headline once more
+
+61fcf065 has the last changes to the read path, so it ran in turn with ab2859b0 on a fourth quiet machine, with the same flags and lab, and one folder each. The release held 31,461, 28,000 and 29,680 a core, and the new program 33,349, 33,349 and 28,000. No answer was wrong. The ratio of the medians is 1.12 again, and the third run was again slower than the first.
