@@ -24,18 +24,19 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
-// A mixedCluster begins with the last release in every process.
+// A mixedCluster begins with an earlier release in every process.
 type mixedCluster struct {
 	*local.Cluster
 	t        *testing.T
+	from     uint64
 	old, new string
 }
 
-func startLastRelease(t *testing.T, o local.Options) *mixedCluster {
-	c := &mixedCluster{t: t, old: localtest.LastReleaseBinary(t), new: localtest.Binary(t)}
+func startRelease(t *testing.T, r localtest.Release, o local.Options) *mixedCluster {
+	c := &mixedCluster{t: t, from: r.Version, old: r.Binary(t), new: localtest.Binary(t)}
 	o.Prepare = func(p *local.Process) { p.SetBinary(c.old) }
 	c.Cluster = localtest.Start(t, o)
-	awaitStatus(t, c.Cluster, 0, "Cluster version 6")
+	awaitStatus(t, c.Cluster, 0, fmt.Sprint("Cluster version ", r.Version))
 	return c
 }
 
@@ -59,7 +60,7 @@ func (c *mixedCluster) expectAwaited(names ...string) {
 	c.t.Helper()
 	localtest.Eventually(c.t, func() error {
 		report := reportOf(c.t, c.Cluster)
-		if report.Rules != version.Sixth {
+		if report.Rules != c.from {
 			c.t.Fatalf("the cluster version is %d", report.Rules)
 		}
 		if u := report.Upgrade; u == nil || !slices.EqualFunc(u.Awaited, names, func(p control.ProcessVersion, name string) bool { return p.Name == name }) {
@@ -72,7 +73,7 @@ func (c *mixedCluster) expectAwaited(names ...string) {
 	for _, member := range c.Role(auth.Catalog) {
 		awaited += metric(member.URL, "hushdex_catalog_upgrade_awaited")
 	}
-	if rules := reportOf(c.t, c.Cluster).Rules; rules != version.Sixth || awaited != float64(len(names)) {
+	if rules := reportOf(c.t, c.Cluster).Rules; rules != c.from || awaited != float64(len(names)) {
 		c.t.Fatalf("the cluster version is %d, and the metric counts %v processes", rules, awaited)
 	}
 }
@@ -88,7 +89,7 @@ func (c *mixedCluster) expectAllUnderstood() {
 	}
 }
 
-func (c *mixedCluster) awaitRisen() { awaitStatus(c.t, c.Cluster, 0, "Cluster version 7") }
+func (c *mixedCluster) awaitRisen() { awaitStatus(c.t, c.Cluster, 0, "Cluster version 8") }
 
 // A workload is a base of content, a stream of advertisements, and readers whose every answer is checked.
 type workload struct {
@@ -182,9 +183,17 @@ func shuffled(seed uint64, processes []*local.Process) []*local.Process {
 	return processes
 }
 
-// These two are not parallel, since they allow no refusal.
+// These four are not parallel, since they allow no refusal.
 func TestAnUpgradeRollsAndGoesBackUnderLoad(t *testing.T) {
-	c := startLastRelease(t, local.Options{Fronts: 2})
+	rollAndGoBack(t, localtest.SeventhRelease)
+}
+
+func TestAnUpgradeRollsAndGoesBackUnderLoadFromTheSixthVersion(t *testing.T) {
+	rollAndGoBack(t, localtest.SixthRelease)
+}
+
+func rollAndGoBack(t *testing.T, from localtest.Release) {
+	c := startRelease(t, from, local.Options{Fronts: 2})
 	w, last := c.startWorkload(), c.Role(auth.Ingest)[1]
 	w.during(false, func() {
 		for _, p := range shuffled(1, c.except(last)) {
@@ -192,11 +201,11 @@ func TestAnUpgradeRollsAndGoesBackUnderLoad(t *testing.T) {
 			w.expectIngestion()
 		}
 		c.expectAwaited(last.Name)
-		awaitStatus(t, c.Cluster, 0, `(?s)waits for ingest "ingest-2" \(version 6\).*ingest-1 [^\n]* 7\n.*ingest-2 [^\n]* 6\n`)
+		awaitStatus(t, c.Cluster, 0, fmt.Sprintf(`(?s)waits for ingest "ingest-2" \(version %d\).*ingest-1 [^\n]* 8\n.*ingest-2 [^\n]* %[1]d\n`, c.from))
 
 		c.roll(c.old, shuffled(2, c.except(last))...)
 		w.expectIngestion()
-		awaitStatus(t, c.Cluster, 0, "leader runs an earlier release")
+		awaitStatus(t, c.Cluster, 0, map[uint64]string{version.Sixth: "leader runs an earlier release", version.Seventh: "Cluster version 7"}[c.from])
 		c.expectAllUnderstood()
 
 		c.roll(c.new, shuffled(3, c.except())...)
@@ -207,7 +216,15 @@ func TestAnUpgradeRollsAndGoesBackUnderLoad(t *testing.T) {
 }
 
 func TestAnUpgradeSurvivesCrashesHalfWay(t *testing.T) {
-	c := startLastRelease(t, local.Options{Fronts: 2})
+	crashHalfWay(t, localtest.SeventhRelease)
+}
+
+func TestAnUpgradeSurvivesCrashesHalfWayFromTheSixthVersion(t *testing.T) {
+	crashHalfWay(t, localtest.SixthRelease)
+}
+
+func crashHalfWay(t *testing.T, from localtest.Release) {
+	c := startRelease(t, from, local.Options{Fronts: 2})
 	w := c.startWorkload()
 	members, nodes := c.Role(auth.Catalog), c.Role(auth.Node)
 	half := []*local.Process{members[0], members[1], nodes[0], nodes[1], nodes[3], c.Role(local.Front)[0], c.Role(auth.Ingest)[0]}
@@ -237,7 +254,7 @@ func TestAnUpgradeSurvivesCrashesHalfWay(t *testing.T) {
 
 func TestNewWorkersAndCommandsServeBeforeTheRise(t *testing.T) {
 	t.Parallel()
-	c := startLastRelease(t, local.Options{Nodes: 3, Format: index.IPNI})
+	c := startRelease(t, localtest.SixthRelease, local.Options{Nodes: 3, Format: index.IPNI})
 	workers, node := c.Role(auth.Ingest), c.Role(auth.Node)[0]
 	c.roll(c.new, workers[0])
 	var providers []*provider
@@ -283,15 +300,38 @@ func TestNewWorkersAndCommandsServeBeforeTheRise(t *testing.T) {
 	hashes := late.hashes(5)
 	late.add("c", "m", hashes)
 	late.announce()
-	awaitStatus(t, c.Cluster, 1, `follows no chain until the cluster version rises to 7, which waits for node "node-1" \(version 6\)`)
+	awaitStatus(t, c.Cluster, 1, `follows no chain until the cluster version rises to 8, which waits for node "node-1" \(version 6\)`)
 	c.roll(c.new, c.Role(auth.Node)...)
 	late.await(late.head, "acknowledged")
 	readerOf(t, c.Cluster).expect(hashes, late.record("c", "m"))
 }
 
-func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
+func TestNewWorkersFollowChainsUnderTheSeventhRules(t *testing.T) {
 	t.Parallel()
-	c := startLastRelease(t, local.Options{Nodes: 3, Fronts: 2})
+	c := startRelease(t, localtest.SeventhRelease, local.Options{Nodes: 3})
+	p := newProvider(t, "p", c.URLs(auth.Ingest)[0])
+	for _, role := range []auth.Role{auth.Ingest, auth.Catalog} {
+		c.roll(c.new, c.Role(role)...)
+		hashes := p.hashes(5)
+		p.add(string(role), "m", hashes)
+		p.publish()
+		readerOf(t, c.Cluster).expect(hashes, p.record(string(role), "m"))
+		awaitStatus(t, c.Cluster, 0, "Cluster version 7")
+	}
+	c.expectAllUnderstood()
+}
+
+func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
+	turnAwayAfterTheRise(t, localtest.SeventhRelease)
+}
+
+func TestTheLastReleaseIsTurnedAwayAfterTheRiseFromTheSixthVersion(t *testing.T) {
+	turnAwayAfterTheRise(t, localtest.SixthRelease)
+}
+
+func turnAwayAfterTheRise(t *testing.T, from localtest.Release) {
+	t.Parallel()
+	c := startRelease(t, from, local.Options{Nodes: 3, Fronts: 2})
 	p := newProvider(t, "p", c.URLs(auth.Ingest)[0])
 	hashes := p.hashes(10)
 	p.add("c", "m", hashes)
@@ -302,12 +342,14 @@ func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
 			t.Fatalf("want %q, got %+v", why, o)
 		}
 	}
-	refused("upgrade the members first")
+	if c.from == version.Sixth { // A later leader knows the command, and finds nothing to raise.
+		refused("upgrade the members first")
+	}
 	member, node, front, worker := c.Role(auth.Catalog)[2], c.Role(auth.Node)[2], c.Role(local.Front)[1], c.Role(auth.Ingest)[1]
 	c.roll(c.new, c.except(member, node, front, worker)...)
 	member.Stop()
 	awaitStatus(t, c.Cluster, 1, "can go back")
-	refused(`would turn away front "front-2" (version 6), ingest "ingest-2" (version 6), node "node-3" (version 6)`)
+	refused(fmt.Sprintf(`would turn away front "front-2" (version %d), ingest "ingest-2" (version %[1]d), node "node-3" (version %[1]d)`, c.from))
 
 	t.Log("three come back as they were, from a pause")
 	paused := []*local.Process{node, front, worker}
@@ -321,7 +363,7 @@ func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
 	for _, old := range paused {
 		old.Thaw()
 	}
-	awaitPage(t, worker, "/ready", http.StatusServiceUnavailable, "runs a release from before the cluster's version 7")
+	awaitPage(t, worker, "/ready", http.StatusServiceUnavailable, "runs a release from before the cluster's version 8")
 	awaitStatus(t, c.Cluster, 1, `(?s)front "front-2" runs a release from before.*ingest "ingest-2" runs.*node "node-3" runs`)
 	awaitPage(t, node, "/ready", http.StatusServiceUnavailable, "")
 	for _, old := range []*local.Process{node, front} {
@@ -342,11 +384,11 @@ func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
 	worker.Stop()
 	worker.SetBinary(c.old)
 	check(worker.Start())
-	awaitPage(t, worker, "/ready", http.StatusServiceUnavailable, "runs a release from before the cluster's version 7")
+	awaitPage(t, worker, "/ready", http.StatusServiceUnavailable, "runs a release from before the cluster's version 8")
 	for _, stopped := range []*local.Process{member, node, front} {
-		want := "needs-a-release-for-cluster-version-7"
+		want := map[uint64]string{version.Sixth: "needs-a-release-for-cluster-version-8", version.Seventh: "is of a cluster at version 8"}[c.from]
 		if stopped == member {
-			want = "follows version 7 of the rules"
+			want = "follows version 8 of the rules"
 		}
 		stopped.Stop()
 		stopped.SetBinary(c.old)
@@ -359,6 +401,14 @@ func TestTheLastReleaseIsTurnedAwayAfterTheRise(t *testing.T) {
 }
 
 func TestWhatTheLastReleaseSavedIsRestored(t *testing.T) {
+	restoreWhatWasSaved(t, localtest.SeventhRelease)
+}
+
+func TestWhatTheLastReleaseSavedIsRestoredFromTheSixthVersion(t *testing.T) {
+	restoreWhatWasSaved(t, localtest.SixthRelease)
+}
+
+func restoreWhatWasSaved(t *testing.T, from localtest.Release) {
 	for _, name := range []string{"backup", "backup with reindex", "archive"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -366,7 +416,7 @@ func TestWhatTheLastReleaseSavedIsRestored(t *testing.T) {
 			if name == "archive" {
 				o.Archive = "file://" + t.TempDir()
 			}
-			c := startLastRelease(t, o)
+			c := startRelease(t, from, o)
 			source := []string{backup, "--nodes-stopped", "--accept-rollback"}
 			reindex := name == "backup with reindex"
 			if name == "archive" {

@@ -285,7 +285,7 @@ func (n *testNode) AwaitWorker(done func(bool)) {
 func (n *testNode) IsFront() bool        { return n.fronts != nil }
 func (n *testNode) Fronts() []index.Node { return n.fronts }
 
-func (n *testNode) ClusterVersion() uint64 { return version.Program - n.versionsBehind.Load() }
+func (n *testNode) ClusterVersion() uint64 { return version.Seventh - n.versionsBehind.Load() }
 
 // A realReplica has the test's cluster version, since its catalog tells of none.
 type realReplica struct {

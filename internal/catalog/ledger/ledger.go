@@ -47,7 +47,7 @@ func New() Ledger { return Ledger{} }
 // Check implements control.Ledger. Every step that changes the table also writes the
 // globals, so they have the encoding of the last program that did.
 func (Ledger) Check(t table.Reader) error {
-	if row, _ := t.Get(rows.Key(rows.GlobalsSpace)); len(row) > 0 && !coding.Readable(row) {
+	if row := rows.GlobalsRow(t); len(row) > 0 && !coding.Readable(row) {
 		return fmt.Errorf("the catalog's ledger has version %d, which this program does not read: use the release that wrote it", row[0])
 	}
 	return nil

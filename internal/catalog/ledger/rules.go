@@ -10,6 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // frozen reports whether the table is under the rules of an earlier release. Package rules6 then takes its steps and queries.
@@ -34,10 +35,12 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 		}
 	}
 	t.Set(rows.Key(rows.RulesSpace), next.Limits)
-	if rises {
+	if rises || next.Version >= version.Eighth {
 		x := restoring(t)
-		inherited.Rise(x)
-		commit(x) // This writes the globals in today's encoding, which keeps earlier releases from opening the table.
+		if rises {
+			inherited.Rise(x)
+		}
+		commit(x) // This writes the globals, whose encoding keeps earlier releases from opening the table.
 	}
 	return nil
 }

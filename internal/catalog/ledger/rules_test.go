@@ -22,7 +22,7 @@ import (
 
 // A cluster that has a version of the rules never takes other limits under the same number.
 func TestLimitsChangeOnlyWithTheVersion(t *testing.T) {
-	const want = "0a0780c0caf384a3028084af5fc0b8028094ebdc03904e2010800280088080800280808020802080208010101040904e08800280208080400c80808002801080800303001080897a800180e1eb178008800807808040a09c0120"
+	const want = "0a0880c0caf384a3028084af5fc0b8028094ebdc03904e2010800280088080800280808020802080208010101040904e08800280208080400c80808002801080800303001080897a800180e1eb178008800807808040a09c0120"
 	if got := hex.EncodeToString(ledger.New().Rules().Limits); got != want {
 		t.Fatalf("the rules are now %s: if a release has their version, raise it", got)
 	}

@@ -204,7 +204,7 @@ func (t *Tracker) Status() *control.UpgradeStatus {
 
 // Waits reports whether a worker runs a program that follows no chain before the rise.
 func (t *Tracker) Waits(worker string) bool {
-	return t.heard[control.Process{Role: control.WorkerRole, Name: worker}].version > t.log.Rules
+	return t.log.Rules < version.Seventh && t.heard[control.Process{Role: control.WorkerRole, Name: worker}].version > t.log.Rules
 }
 
 // DescribeStall tells operators why ingestion waits for the rise, or returns "".

@@ -63,8 +63,8 @@ func (r *roster) next(received control.Roster) *roster {
 	return next
 }
 
-// risen reports whether the ledger takes this program's steps. Until then, workers of the earlier release follow all chains.
-func (r *roster) risen() bool { return r.ClusterVersion >= version.Program }
+// risen reports whether the ledger takes this program's steps. Until then, workers of release ab2859b0 follow all chains.
+func (r *roster) risen() bool { return r.ClusterVersion >= version.Seventh }
 
 // A candidate is a worker, as one publisher's chain sees it.
 type candidate struct {

@@ -84,11 +84,11 @@ func plan(t table.Reader, providers []peer.ID, contexts uint64) (*copies, error)
 		}
 		c.edited[string(o.key)] = coding.Encode(&o.Provider)
 	}
-	var globals rows.Globals
-	err := load(t, rows.Key(rows.GlobalsSpace), &globals)
+	state := rows.Open(t, nil)
+	globals := state.Globals()
 	globals.Contexts += c.count()
-	c.edited[string(rows.Key(rows.GlobalsSpace))], c.contexts = coding.Encode(&globals), globals.Contexts
-	return c, err
+	c.edited[string(rows.Key(rows.GlobalsSpace))], c.contexts = state.EncodeGlobals(&globals), globals.Contexts
+	return c, nil
 }
 
 func load(t table.Reader, key []byte, row coding.Coded) error {

@@ -26,14 +26,13 @@ func markedVersion(mark string, role auth.Role) uint64 {
 	return 0
 }
 
-// markOnceRisen marks the folder once the cluster version is this program's. Nothing waits for it, since the disk may hang.
+// markOnceRisen marks the folder with each cluster version after the sixth, up to this program's. Nothing waits for it, since the disk may hang.
 func (p *Process) markOnceRisen(ctx context.Context, clusterVersion func() uint64) {
-	mark := fmt.Sprint(markPrefix, p.role, versionMark, version.Program)
-	for warned := false; ; {
-		if clusterVersion() >= version.Program {
-			err := createMark(p.Dir, mark)
+	for marked, warned := uint64(version.Sixth), false; marked < version.Program; {
+		if risen := min(clusterVersion(), version.Program); risen > marked {
+			err := createMark(p.Dir, fmt.Sprint(markPrefix, p.role, versionMark, risen))
 			if err == nil {
-				return
+				marked = risen
 			} else if !warned {
 				warned = true
 				p.Log.Warn("cannot mark the folder against earlier releases yet", "error", err)

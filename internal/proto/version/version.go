@@ -10,9 +10,11 @@ package version
 const (
 	// Sixth is that of release ab2859b0, which does not report it. It is the first from which a cluster upgrades without stopping.
 	Sixth = 6
-	// Seventh is the first whose programs report it.
+	// Seventh is that of release 7273c2bc, and the first whose programs report it.
 	Seventh = 7
+	// Eighth has the rows and steps of Seventh, and a few more. Its rules differ only where they name it.
+	Eighth = 8
 
-	// Program is the newest that this program knows.
-	Program = Seventh
+	// Program is the newest that this program knows. What depends on a version names that one, so that it still holds after the next.
+	Program = Eighth
 )

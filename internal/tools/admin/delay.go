@@ -20,7 +20,7 @@ import (
 // Delay returns what a worker has measured of the chain of a provider or a publisher, or nil if none tells.
 func Delay(ctx context.Context, catalog *control.Client, workers *delay.Exchange, id peer.ID) (*delay.Report, error) {
 	status, err := wire.Promise(catalog.Status)(ctx)
-	if err != nil || status.Rules < version.Program {
+	if err != nil || status.Rules < version.Seventh {
 		return nil, err
 	}
 	provider, err := wire.Client{Catalog: wire.Blocking(catalog)}.Provider(ctx, id)

@@ -20,7 +20,7 @@ import (
 // Every command, query, reply and stored record starts with the version of its encoding.
 const (
 	// First is that of release 92966d8, Second that of 1f2b03a, Third that of 202b94c, Fourth that of f9691e9,
-	// Fifth that of 949f21bb, and Sixth that of ab2859b0. Rows stay in the table as they are until they next change.
+	// Fifth that of 949f21bb, Sixth that of ab2859b0, and Seventh that of 7273c2bc and of rules 8. Rows stay in the table as they are until they next change.
 	First   = 2
 	Second  = 5
 	Third   = 6

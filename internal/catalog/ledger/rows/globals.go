@@ -1,12 +1,16 @@
 package rows
 
 import (
+	"bytes"
+
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // Globals is the one record that belongs to no peer.
@@ -85,6 +89,24 @@ func (g *Globals) Code(c *coding.Coder) {
 		g.Migration.Code(c)
 		c.Fixed(g.Salt[:])
 	}
+}
+
+// eighthRules goes before the globals' encoding under rules 8. No encoding has that number, so earlier releases refuse the table.
+const eighthRules = coding.Seventh + 1
+
+// GlobalsRow returns the encoded globals of a table, or nil if it has none.
+func GlobalsRow(t table.Reader) []byte {
+	row, _ := t.Get(Key(GlobalsSpace))
+	return bytes.TrimPrefix(row, []byte{eighthRules})
+}
+
+// EncodeGlobals returns their row.
+func (s *State) EncodeGlobals(g *Globals) []byte {
+	row := make([]byte, 0, 256)
+	if s.Under(version.Eighth) {
+		row = append(row, eighthRules)
+	}
+	return coding.Append(row, g)
 }
 
 // Denials is the part of globals that is about them.

@@ -171,13 +171,18 @@ func (s *State) Rules() *wire.RuleSet {
 	return s.inForce
 }
 
+// Under reports whether the rules in force are at least of a version.
+func (s *State) Under(version uint64) bool { return s.Live.Rules().Version >= version }
+
 // Globals returns the globals as they were before the step.
 func (s *State) Globals() Globals { return *s.globals() }
 
 func (s *State) globals() *Globals {
 	if s.stored == nil {
 		s.stored = new(Globals)
-		s.Load(Key(GlobalsSpace), s.stored)
+		if row := GlobalsRow(s.Table); row != nil {
+			MustDecode(row, s.stored)
+		}
 	}
 	return s.stored
 }

@@ -164,7 +164,7 @@ func (x *Tx) Flush() {
 	for _, id := range x.EditedProviders() {
 		x.Set(Key(ProviderSpace, string(id)), x.Provider(id))
 	}
-	x.Set(Key(GlobalsSpace), &x.Global)
+	x.SetRaw(Key(GlobalsSpace), x.EncodeGlobals(&x.Global))
 	x.writes.flush(x.Table.(table.Writer))
 	x.writes = nil
 }

@@ -13,7 +13,8 @@ import (
 // in the log, and any change to what a step does waits for a new version of them.
 //
 // newestVersion is the newest that this program can follow. Raise it with any change to NewestRules or to an
-// outcome, unless no release has it yet. This package follows no other: package rules6 follows the earlier ones.
+// outcome, unless no release has it yet. The ledger follows version 7 too, and asks State.Under where the two differ.
+// Package rules6 follows the earlier ones.
 const newestVersion = version.Program
 
 // A RuleSet is the version of the ledger's logic, and every limit that decides an outcome.
