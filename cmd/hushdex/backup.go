@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
@@ -89,13 +90,14 @@ func backupCommand() *cobra.Command {
 		Long: `Save one consistent state of the running catalog: the operator's policy, the
 publishers and their chains, the shard map and the sealing secret. It has all that was
 confirmed before the command began, but no acknowledged entries. Guard it as you do the
-credentials. FILE is replaced only by a complete backup of the same cluster that is no older.`,
+credentials. FILE is replaced only by a complete backup of the same cluster that is no older.
+A symbolic link is followed. If FILE is -, the backup goes to standard output.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			if err := admin.Backup(ctx, client, args[0]); err != nil {
+			if err := backUp(ctx, client, args[0]); err != nil {
 				return err
 			}
 			refreshOrders(ctx, cmd, flags, client, "The backup is complete")
@@ -105,17 +107,30 @@ credentials. FILE is replaced only by a complete backup of the same cluster that
 	return cmd
 }
 
+// backUp saves a backup at a path, which may be "-" or another name of standard output.
+func backUp(ctx context.Context, client *control.Client, path string) error {
+	named, _ := os.Stat(path)
+	out, _ := os.Stdout.Stat()
+	if path != "-" && (!os.SameFile(named, out) || out.Mode().IsRegular()) {
+		return admin.Backup(ctx, client, path)
+	}
+	if term.IsTerminal(int(os.Stdout.Fd())) {
+		return errors.New("a terminal would garble the backup: send it to a file or a pipe")
+	}
+	return admin.StreamBackup(ctx, client, os.Stdout)
+}
+
 // restoreFlags are those of `catalog restore`.
 type restoreFlags struct {
 	dir, archive, credentials       string
 	until, into, expect             string
 	keep                            []string
 	reindex, rollback, nodesStopped bool
-	sameIndex                       bool
+	sameIndex, mixed                bool
 }
 
 func (f restoreFlags) mode() admin.Mode {
-	return admin.Mode{Reindex: f.reindex, SameIndex: f.sameIndex, Expect: f.expect}
+	return admin.Mode{Reindex: f.reindex, SameIndex: f.sameIndex, Expect: f.expect, AcceptMixed: f.mixed}
 }
 
 // describeName ends a restore that has made a new cluster.
@@ -167,6 +182,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.StringVar(&f.expect, "expect", "", "with --same-index: the `NAME` that readers know the index by; needed if the backup and the file of --keep differ in it")
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	set.BoolVar(&f.rollback, "accept-rollback", false, "restore what the backup or archive has, undoing any later change, also of keys or policy")
+	set.BoolVar(&f.mixed, "accept-mixed", false, "with FILE and --reindex: take a backup whose parts are of different times, if there is no other; you must then rebuild every provider")
 	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither those 10 or 40 s nor for a longer --outlast: you confirm that no node is running, not even one that is cut off")
 	set.StringVar(&f.until, "until", "", "with --archive: make a separate index as it was at this `point`: a position, or a time such as 2027-01-08T14:30:00Z")
 	set.StringVar(&f.into, "into", "", "with --until: the `URL` of an empty place for that index's archive")
@@ -178,6 +194,8 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 		switch {
 		case f.sameIndex && !f.reindex && !set.Changed("until"):
 			return errors.New("--same-index goes with --reindex or --until: any other restore keeps the name anyway")
+		case f.mixed && (!f.reindex || len(args) == 0):
+			return errors.New("--accept-mixed goes with a backup's FILE and --reindex")
 		case set.Changed("expect") && (!f.sameIndex || f.expect == ""):
 			return errors.New("--expect takes a name, and goes with --same-index")
 		case set.Changed("until") && len(args) == 0 && f.archive != "":

@@ -11,29 +11,28 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/catalog/table"
-	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // onBackup serves a page of a backup. The first one fixes the state, which has all that was committed before the request.
 func (l *leader) onBackup(from caller, body []byte) {
-	r := codec.NewReader(body)
-	id, first := r.Uint64(), r.Bytes()
-	if r.Close() != nil {
-		l.refuse(from, "the request is malformed")
+	q, err := control.DecodePageRequest(body)
+	if err != nil {
+		l.refuse(from, control.Malformed)
 		return
 	}
 	serve := func() {
-		l.member.ReadSnapshot(from.addr, id, first, l.withUnreplicatedEntries, func(pairs, next []byte, err error) {
+		query := raftlog.PageQuery{ID: q.ID, First: q.First, Size: q.Size, Hold: control.PagesHold, Rewriter: l.withUnreplicatedEntries}
+		l.member.ReadBackup(query, func(p raftlog.Page, err error) {
 			if err != nil {
 				l.refuse(from, err.Error())
 				return
 			}
-			l.reply(from, control.Done, append(codec.AppendBytes(codec.AppendUint(nil, l.log.Epoch), next), pairs...))
+			l.reply(from, control.Done, q.EncodeReply(control.Page{State: control.TableState{Epoch: uint64(l.log.Epoch), Applied: p.Applied}, Next: p.Next, Pairs: p.Pairs}))
 		})
 	}
 	switch {
-	case first != nil:
+	case q.First != nil:
 		serve()
 	case !l.rollback.Verified() && slices.ContainsFunc(l.nodes.All(), func(s *session.Session) bool { return s.Contradicted }):
 		l.refuse(from, "the nodes hold what this catalog lacks, so its state is not worth saving: `hushdex status` says more")

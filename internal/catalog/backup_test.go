@@ -59,9 +59,9 @@ func outcomeOf[T any](s *stage, call func(done func(T, error))) (result T, err e
 
 func (s *stage) backUp(c *stagedClient) ([]byte, error) {
 	var file bytes.Buffer
-	id := s.w.Rand.Uint64()
+	pages := c.Pages()
 	err := raftlog.WriteBackup(&file, func(first []byte) (pairs, next []byte, err error) {
-		page, err := outcomeOf(s, func(done func(control.BackupPage, error)) { c.Backup(id, first, done) })
+		page, err := outcomeOf(s, func(done func(control.Page, error)) { pages.Read(first, done) })
 		return page.Pairs, page.Next, err
 	})
 	return file.Bytes(), err

@@ -439,8 +439,9 @@ func (c *cluster) backup() []byte {
 	operator, done := c.operator.Program().(*worker), false
 	var backup bytes.Buffer
 	operator.Start(func() {
+		pages := operator.client.Pages()
 		err := raftlog.WriteBackup(&backup, func(first []byte) (pairs, next []byte, err error) {
-			page, err := promise(operator.tasks, func(done func(control.BackupPage, error)) { operator.client.Backup(1, first, done) })(context.Background())
+			page, err := promise(operator.tasks, func(done func(control.Page, error)) { pages.Read(first, done) })(context.Background())
 			return page.Pairs, page.Next, err
 		})
 		done = err == nil

@@ -141,7 +141,7 @@ func (m *Member) receivePage(p page) {
 	if c == nil || c.writing || c.files != nil || p.copyID != c.want.copyID || !bytes.Equal(p.first, c.want.first) {
 		return
 	}
-	if m.copyIsUseless() {
+	if m.copyIsUseless() || p.first != nil && p.atLeast != c.index { // The source may have fixed another state since the first page.
 		m.abandonCopy()
 		return
 	}

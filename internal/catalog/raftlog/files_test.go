@@ -32,7 +32,7 @@ func backupOf(t *testing.T, c *cluster) []byte {
 	leader, _ := c.roles()
 	err := WriteBackup(&backup, func(first []byte) (pairs, next []byte, err error) {
 		served := false
-		machineOf(leader).ReadSnapshot("operator", 1, first, nil, func(p, n []byte, e error) { pairs, next, err, served = p, n, e, true })
+		machineOf(leader).readSnapshot("operator", PageQuery{ID: 1, First: first}, func(p Page, e error) { pairs, next, err, served = p.Pairs, p.Next, e, true })
 		c.await("a page", func() bool { return served && !machineOf(leader).snapshotSessions["operator"].reading })
 		return pairs, next, err
 	})

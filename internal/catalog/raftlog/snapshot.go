@@ -3,6 +3,7 @@ package raftlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -23,6 +24,7 @@ type snapshotSession struct {
 	index  uint64 // the state has applied at least this
 	// began is when the copy did or, once its last page has been read, when that was.
 	began, used time.Duration
+	hold        time.Duration
 	reading     bool
 	// pastFirstPage shows that pages reach the client.
 	pastFirstPage bool
@@ -33,33 +35,59 @@ type snapshotSession struct {
 // A Rewrite returns the value that a backup has for a row.
 type Rewrite func(key, value []byte) ([]byte, error)
 
-// ReadSnapshot reads a page of the table, from the key first on, for a copy or a backup.
-// All pages with one client and copyID come from one state, and the first page
-// has no key. done runs off the loop, or never if an earlier page is still being read.
-// rewriter, if not nil, is called with that state for each page, off the loop.
-func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, rewriter func(table.Reader) Rewrite, done func(pairs, next []byte, err error)) {
+// A PageQuery asks for a page of one state of the table.
+type PageQuery struct {
+	// ID names the state, which the first page fixes.
+	ID uint64
+	// First is the key at which the page starts, or nil for the first page.
+	First []byte
+	// Size, unless it is 0, bounds the page's bytes, apart from its last row.
+	Size uint64
+	// Hold is the least time for which the state is kept after a page.
+	Hold time.Duration
+	// Rewriter, if not nil, is called with that state for each page, off the loop.
+	Rewriter func(table.Reader) Rewrite
+}
+
+// A Page is a part of the table.
+type Page struct {
+	// Applied names the state: it is the last index that the table had applied.
+	Applied uint64
+	// Next is where the following page starts, or nil.
+	Next, Pairs []byte
+}
+
+// ReadBackup reads a page for a backup. Its requests may come by any connection, so only q.ID says which state it is of.
+// done runs off the loop, or never if an earlier page is still being read.
+func (m *Member) ReadBackup(q PageQuery, done func(Page, error)) {
+	m.readSnapshot(loop.Addr(fmt.Sprint("backup ", q.ID)), q, done)
+}
+
+// readSnapshot reads from the one state that a client holds, or replaces that.
+func (m *Member) readSnapshot(client loop.Addr, q PageQuery, done func(Page, error)) {
 	l := m.snapshotSessions[client]
 	if l != nil && l.reading {
 		return
 	}
-	fresh := l == nil || l.copyID != copyID
-	if fresh && first != nil {
-		m.env.Work(snapshotQueue, func() { done(nil, nil, errSnapshotReleased) }, nil)
+	fresh := l == nil || l.copyID != q.ID
+	if fresh && q.First != nil {
+		m.env.Work(snapshotQueue, func() { done(Page{}, errSnapshotReleased) }, nil)
 		return
 	}
 	if fresh {
 		if l != nil && l.checkpoint != nil {
 			m.endSession(client)
 		}
-		l = &snapshotSession{copyID: copyID, index: m.applier.applied.index, began: m.env.Now()}
+		l = &snapshotSession{copyID: q.ID, index: m.applier.applied.index, began: m.env.Now(), hold: q.Hold}
 		m.snapshotSessions[client] = l
 	}
-	l.reading, l.used, l.pastFirstPage = true, m.env.Now(), first != nil
+	l.reading, l.used, l.pastFirstPage = true, m.env.Now(), q.First != nil
+	q.Size = min(cmp.Or(q.Size, maxPageSize), maxPageSize, uint64(m.cfg.SegmentSize))
 	var last bool
 	m.env.Work(snapshotQueue, func() {
-		pairs, next, err := m.tables.readSnapshot(client, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize)), rewriter)
-		last = next == nil
-		done(pairs, next, err)
+		p, err := m.tables.readSnapshot(client, fresh, q)
+		last = p.Next == nil
+		done(p, err)
 	}, func() {
 		if l.reading = false; last {
 			l.began = l.used
@@ -71,10 +99,9 @@ func (m *Member) serveFetch(p *peer, f fetch) {
 	if m.applier.applied.index < f.atLeast || !m.members.has(p.addr) && p != m.learner.peer {
 		return
 	}
-	f.atLeast = m.applier.applied.index
 	byFiles := m.servesFiles()
 	if l := m.snapshotSessions[p.addr]; l != nil && l.copyID == f.copyID {
-		f.atLeast, byFiles = l.index, l.checkpoint != nil
+		byFiles = l.checkpoint != nil
 	}
 	if byFiles {
 		if f.first == nil {
@@ -83,14 +110,14 @@ func (m *Member) serveFetch(p *peer, f fetch) {
 		return
 	}
 	head := m.head(p, pageKind)
-	m.ReadSnapshot(p.addr, f.copyID, f.first, nil, func(pairs, next []byte, err error) {
+	m.readSnapshot(p.addr, PageQuery{ID: f.copyID, First: f.first}, func(read Page, err error) {
 		if err == nil {
-			m.env.Send(p.addr, loop.Bulk, page{f, next, pairs}.append(head))
+			m.env.Send(p.addr, loop.Bulk, page{fetch{f.copyID, read.Applied, f.first}, read.Next, read.Pairs}.append(head))
 		}
 	})
 }
 
-func (t *tables) readSnapshot(to loop.Addr, fresh bool, first []byte, size int, rewriter func(table.Reader) Rewrite) (pairs, next []byte, err error) {
+func (t *tables) readSnapshot(to loop.Addr, fresh bool, q PageQuery) (p Page, err error) {
 	if fresh {
 		t.releaseSnapshot(to)
 	}
@@ -108,16 +135,17 @@ func (t *tables) readSnapshot(to loop.Addr, fresh bool, first []byte, size int, 
 			r := &reader{from: g.snapshots[to]}
 			defer r.close()
 			var rewrite Rewrite
-			if rewriter != nil {
-				rewrite = rewriter(r)
+			if q.Rewriter != nil {
+				rewrite = q.Rewriter(r)
 			}
-			pairs, next, rewriteErr = r.page(first, size, rewrite)
+			p.Applied = r.applied().index
+			p.Pairs, p.Next, rewriteErr = r.page(q.First, int(q.Size), rewrite)
 		})
 	})
 	if err == nil && !held {
 		err = errSnapshotReleased
 	}
-	return pairs, next, cmp.Or(err, rewriteErr)
+	return p, cmp.Or(err, rewriteErr)
 }
 
 func (t *tables) releaseSnapshot(to loop.Addr) {
@@ -134,7 +162,7 @@ func (t *tables) releaseSnapshot(to loop.Addr) {
 func (m *Member) expireSnapshots() {
 	for _, client := range slices.Sorted(maps.Keys(m.snapshotSessions)) {
 		switch l := m.snapshotSessions[client]; {
-		case l.reading:
+		case l.reading, m.env.Now()-l.used < l.hold:
 		case copyExpired(l.began, l.used, m.env.Now()):
 			m.endSession(client)
 		default:

@@ -63,6 +63,8 @@ type Client struct {
 
 type call struct {
 	Frame
+	// once is set if the request must never be sent again.
+	once bool
 	// to is the member that it is for, or empty for the leader.
 	to       loop.Addr
 	done     func(body []byte, err error)
@@ -72,7 +74,7 @@ type call struct {
 }
 
 // repeatable reports whether a request may be sent again when its fate is unknown.
-func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administer }
+func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administer && !c.once }
 
 // NewClient returns a client that knows some or all of the catalog's members.
 func NewClient(env loop.Env, members []loop.Addr) *Client {
@@ -151,23 +153,6 @@ func (c *Client) Examine(member loop.Addr, done func(Probe, error)) {
 // Members gives the addresses at which the client looks for members.
 func (c *Client) Members(done func([]loop.Addr, error)) {
 	c.env.Post(func() { done(slices.Clone(c.members), nil) })
-}
-
-// A BackupPage is a part of the catalog's table. Next is where the following one starts, or nil.
-type BackupPage struct {
-	// Epoch is that of the leader that served it.
-	Epoch       uint64
-	Next, Pairs []byte
-}
-
-// Backup reads the page that starts at first, which is nil at the outset. Pages
-// with one id and one Epoch come from one state. It needs the admin credential.
-func (c *Client) Backup(id uint64, first []byte, done func(BackupPage, error)) {
-	c.call(Backup, codec.AppendBytes(codec.AppendUint(nil, id), first), func(body []byte, err error) {
-		r := codec.NewReader(body)
-		page := BackupPage{r.Uint64(), r.Bytes(), r.Rest()}
-		done(page, cmp.Or(err, r.Err()))
-	})
 }
 
 func callJSON[Reply any](c *Client, kind Kind, request any, done func(Reply, error)) {

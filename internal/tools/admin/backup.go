@@ -1,25 +1,21 @@
 package admin
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/table"
-	"github.com/hushdex/hushdex/internal/platform/wal"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -27,20 +23,9 @@ type pageReader = func(first []byte) (pairs, next []byte, err error)
 
 // pages returns a reader of one state of the running catalog.
 func pages(ctx context.Context, client *control.Client) pageReader {
-	id := rand.Uint64()
-	return fromOneLeader(func(first []byte) (control.BackupPage, error) {
-		return wire.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
-	})
-}
-
-// fromOneLeader fails if the lead changes. A first page that was asked for twice may have fixed a state at each leader.
-func fromOneLeader(fetch func(first []byte) (control.BackupPage, error)) pageReader {
-	var epoch uint64
+	state := client.Pages()
 	return func(first []byte) (pairs, next []byte, err error) {
-		page, err := fetch(first)
-		if epoch = cmp.Or(epoch, page.Epoch); err == nil && page.Epoch != epoch {
-			err = errors.New("the catalog's leader has changed meanwhile; start again")
-		}
+		page, err := wire.Promise(func(done func(control.Page, error)) { state.Read(first, done) })(ctx)
 		return page.Pairs, page.Next, err
 	}
 }
@@ -53,7 +38,23 @@ func Backup(ctx context.Context, client *control.Client, path string) error {
 	return backupTo(ctx, path, pages(ctx, client))
 }
 
+// StreamBackup writes a backup to out. If it fails, what it has written is not a whole one, and no restore takes that.
+func StreamBackup(ctx context.Context, client *control.Client, out io.Writer) error {
+	written := make(chan error, 1)
+	go func() { written <- raftlog.WriteBackup(out, pages(ctx, client)) }()
+	select {
+	case err := <-written:
+		return err
+	case <-ctx.Done(): // Nothing ends a write to a pipe that nobody reads.
+		return ctx.Err()
+	}
+}
+
 func backupTo(ctx context.Context, path string, read pageReader) error {
+	path, err := destination(path) // so that all names of one file share its lock
+	if err != nil {
+		return err
+	}
 	write := func(w io.Writer) error { return raftlog.WriteBackup(w, read) }
 	unlock := func() {}
 	defer func() { unlock() }()
@@ -108,25 +109,4 @@ func checkReplaceable(path string, running table.Rows) error {
 		return fmt.Errorf("%s %w: compared with it, the running catalog %w. If the file is no longer needed, move it away", path, ErrKept, err)
 	}
 	return nil
-}
-
-// replaceFile puts what write makes in place of name, durably, or leaves name alone. approve has the last word.
-func replaceFile(name string, write func(io.Writer) error, approve func(draft string) error) error {
-	dir := filepath.Dir(name)
-	draft, err := os.CreateTemp(dir, filepath.Base(name)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	out := bufio.NewWriter(draft)
-	if err := errors.Join(write(out), out.Flush(), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := approve(draft.Name()); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), name); err != nil {
-		return err
-	}
-	return wal.SyncDir(vfs.Default, dir)
 }

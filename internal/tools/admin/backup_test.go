@@ -135,14 +135,6 @@ func TestBackupOfAnEmptyTableIsNotRestored(t *testing.T) {
 	}
 }
 
-func TestPagesOfTwoLeadersMakeNoBackup(t *testing.T) {
-	served := []control.BackupPage{{Epoch: 1, Next: []byte("k")}, {Epoch: 3}}
-	err := backupTo(t.Context(), filepath.Join(t.TempDir(), "backup"), fromOneLeader(func(first []byte) (control.BackupPage, error) { return served[len(first)], nil }))
-	if err == nil || !strings.Contains(err.Error(), "leader has changed") {
-		t.Fatal(err)
-	}
-}
-
 // with adds a row of the catalog's own to what read serves.
 func with(read pageReader, key byte, row []byte) pageReader {
 	pairs, _, _ := read(nil)

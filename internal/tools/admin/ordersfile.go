@@ -34,6 +34,8 @@ type Orders struct {
 	Path    string
 	rows    table.Rows
 	lineage lineage.Lineage
+	// covers has the prefixes under which rows lacks nothing.
+	covers [][]byte
 	// attachment is the archive's at that time. If it was attached, it had the log up to visible.
 	attachment archiving.Attachment
 	visible    uint64
@@ -63,6 +65,7 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 		return "", err
 	}
 	running := maps.Clone(rows)
+	noteCoverage(rows, orderPrefixes())
 	current, err := lineage.Read(rows)
 	if err := cmp.Or(err, noteVisible(rows), lineage.DropSecret(rows)); err != nil {
 		return "", err
@@ -135,7 +138,10 @@ func ReadOrders(path string) (*Orders, error) {
 	o := &Orders{Path: path, rows: rows}
 	o.lineage, err = lineage.Read(rows)
 	err = cmp.Or(err, o.attachment.Load(rows), logstate.LoadRow(rows, visibleKey, &o.visible, codec.Uint[uint64]))
-	if err = cmp.Or(err, ledger.New().Check(o.rows)); err != nil {
+	if err = cmp.Or(err, ledger.New().Check(o.rows)); err == nil {
+		o.covers, err = readCoverage(rows)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	o.unsaved = cmp.Or(unsavedNote(path), unsavedNote(filepath.Join(filepath.Dir(path), "orders"))) // The file may be one beside admin/orders.
@@ -148,7 +154,7 @@ func (o *Orders) checkAgainst(backup table.Reader, reindex bool) error {
 	keys, keysErr := catalog.ReadKeys(o.rows)
 	oldReaders, oldReadersErr := catalog.ReadReaders(backup)
 	readers, readersErr := catalog.ReadReaders(o.rows)
-	if err := cmp.Or(err, oldErr, keysErr, oldReadersErr, readersErr, ledger.New().Check(backup)); err != nil {
+	if err := cmp.Or(err, oldErr, keysErr, oldReadersErr, readersErr, ledger.New().Check(backup), o.checkCovers(backup)); err != nil {
 		return err
 	}
 	if err := o.lineage.Succeeds(saved); err != nil && (!reindex || !o.lineage.Amends(saved)) {

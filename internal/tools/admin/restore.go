@@ -24,6 +24,8 @@ type Mode struct {
 	Reindex, SameIndex bool
 	// Expect, unless it is empty, is the name that SameIndex is to keep.
 	Expect string
+	// AcceptMixed is the operator's word that a backup is wanted although its parts are of different times.
+	AcceptMixed bool
 }
 
 // Restore makes a member's folder from a backup. Unless the mode is Reindex, the
@@ -32,12 +34,28 @@ type Mode struct {
 // A nil ready is the operator's word that no node is running.
 func Restore(fs vfs.FS, dir string, backup io.Reader, mode Mode, keep *Orders, ready func(restored table.Reader) error) error {
 	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
+		if err := mode.checkBackup(t); err != nil {
+			return err
+		}
 		nodes := panel.Restore{NewCluster: mode.Reindex, NodesStopped: ready == nil}
 		if err := keepingPanels(t, nodes, keep, func() error { return editRestored(t, mode, keep) }); err != nil || ready == nil {
 			return err
 		}
 		return ready(t)
 	})
+}
+
+// checkBackup refuses one that cannot be read, or is seen to mix several states.
+func (m Mode) checkBackup(t table.Reader) error {
+	if err := ledger.New().Check(t); err != nil || m.AcceptMixed {
+		return err
+	}
+	if err := ledger.CheckOneState(t); err != nil {
+		return fmt.Errorf("the backup was not restored, since %w. Releases up to 7273c2bc could save such a one over a slow link. Restore from the archive, or another backup. "+
+			"If there is none, add --reindex and --accept-mixed, and before `hushdex catalog open` run `hushdex provider reset --forget` for every provider, "+
+			"and give the latest operator commands again", err)
+	}
+	return nil
 }
 
 // keepingPanels edits a restored table, and has it wait for the panels under which the old nodes may be answering. keep may be nil.
