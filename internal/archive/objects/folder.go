@@ -36,7 +36,8 @@ func Marked(s Store, mark string) Store {
 type folder struct {
 	dir string
 	// mark is empty if none is needed.
-	mark string
+	mark    string
+	volumes *volumes
 }
 
 // open returns a handle for one call. It stays with the file system that had the mark, even if that is unmounted meanwhile.
@@ -76,6 +77,8 @@ func (f folder) use(ctx context.Context, name string, call func(*os.Root, string
 			return err
 		}
 		name = rest
+	} else if err := checkVolume(root, top); err != nil {
+		return err
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -110,6 +113,11 @@ func (f folder) Create(ctx context.Context, name string, data []byte) error {
 		}
 	}
 	return f.use(ctx, name, func(root *os.Root, name string) error {
+		if linked := root.Name() != f.dir; !linked {
+			if err := f.volumes.mark(root); err != nil {
+				return err
+			}
+		}
 		if err := makeDir(root, path.Dir(name)); err != nil {
 			return err
 		}
@@ -184,7 +192,7 @@ func (f folder) List(ctx context.Context, folder string) (names []string, _ erro
 	err := f.use(ctx, folder, func(root *os.Root, dir string) error {
 		entries, err := fs.ReadDir(root.FS(), path.Clean(dir))
 		for _, entry := range entries {
-			if entry.Name() == keepFile {
+			if strings.HasPrefix(entry.Name(), keepFile) {
 				continue
 			}
 			name := folder + entry.Name()

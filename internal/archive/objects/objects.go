@@ -47,7 +47,7 @@ func Open(ctx context.Context, location string) (Store, error) {
 		return nil, err
 	}
 	if u.Scheme == "file" {
-		return newCancellable(folder{dir: filepath.Clean(u.Path)}), nil
+		return newCancellable(folder{dir: filepath.Clean(u.Path), volumes: new(volumes)}), nil
 	}
 	return openBucket(ctx, u, defaultPatience)
 }
