@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
 func init() {
@@ -101,47 +102,44 @@ func retireCredentialsCommand() *cobra.Command {
 // checkAllTrust gives a process that has just restarted a moment to report.
 func checkAllTrust(ctx context.Context, client *control.Client, set auth.SetID) error {
 	for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(insistPause) {
-		status, err := wire.Promise(client.RollCall)(ctx)
+		cluster, _, err := status.RollCall(ctx, client)
 		if err != nil {
 			return err
 		}
-		if unheard(status) == nil || time.Now().After(deadline) {
-			return checkRetirement(status, set)
+		if cluster.Leader == "" {
+			return fmt.Errorf("%w: it has no leader", control.ErrUnavailable)
+		}
+		if unheard(cluster) == nil || time.Now().After(deadline) {
+			return checkRetirement(cluster, set)
 		}
 	}
 }
 
-// unheard names the processes that the catalog expects, and that have not reported lately.
-func unheard(status control.Status) (names []string) {
-	for _, member := range status.Members {
+// unheard names the expected processes that have not answered a roll call. Each of the others is connected to some member, which knows what it trusts.
+func unheard(cluster control.Status) (names []string) {
+	for _, member := range cluster.Members {
 		if !member.Up {
-			names = append(names, "member "+string(member.Addr))
+			names = append(names, fmt.Sprint(control.MemberRole, " ", member.Addr))
 		}
 	}
-	for _, node := range status.Nodes {
-		if !node.Up && (node.Group != 0 || node.Leaving != 0) {
-			names = append(names, "node "+node.Name)
+	for _, p := range cmp.Or(cluster.Upgrade, new(control.UpgradeStatus)).Processes {
+		if p.Version == 0 && p.Role != control.MemberRole { // Members answer the command themselves.
+			names = append(names, fmt.Sprint(p.Role, " ", p.Name))
 		}
-	}
-	for _, spare := range status.SparesSilent {
-		names = append(names, "spare "+spare)
-	}
-	for _, front := range status.FrontsDown {
-		names = append(names, "front "+front.Name)
-	}
-	for _, worker := range status.WorkersDown {
-		names = append(names, "worker "+worker)
 	}
 	return names
 }
 
-func checkRetirement(status control.Status, set auth.SetID) error {
-	if names := unheard(status); names != nil {
-		return fmt.Errorf("nothing was retired, since these do not answer, and may lack the new credentials: %s. Start them, or add --force if they are gone for good",
+func checkRetirement(cluster control.Status, set auth.SetID) error {
+	if names := unheard(cluster); names != nil {
+		return fmt.Errorf("nothing was retired, since these do not answer, and may lack the new credentials: %s. Start them. If they are gone for good, forget them, or add --force",
 			asText(strings.Join(names, ", ")))
 	}
-	if lacking := auth.DescribeHolders(status.Credentials, func(h auth.Holder) bool { return !slices.Contains(h.Trusts, set) }); lacking != "" {
+	if lacking := auth.DescribeHolders(cluster.Credentials, func(h auth.Holder) bool { return !slices.Contains(h.Trusts, set) }); lacking != "" {
 		return fmt.Errorf("nothing was retired, since these lack the new credentials and would be cut off: %s. %s", lacking, copyAndRestart)
+	}
+	if i := slices.IndexFunc(cluster.Members, func(m control.MemberStatus) bool { return m.Credentials == nil }); i >= 0 {
+		return fmt.Errorf("nothing was retired, since member %s runs an earlier release, which does not say who is connected to it: upgrade it first", cluster.Members[i].Addr)
 	}
 	return nil
 }

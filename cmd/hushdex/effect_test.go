@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hushdex/hushdex/internal/catalog/operator"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -31,17 +30,19 @@ func TestOnlyResetLiftsALimit(t *testing.T) {
 }
 
 func TestCredentialsAreNotRetiredWhileAnExpectedProcessIsUnheard(t *testing.T) {
-	missed := index.Node{Name: "missed"}
+	listing := func(role control.Role, version uint64) control.Status {
+		return control.Status{Upgrade: &control.UpgradeStatus{Processes: []control.ProcessVersion{{Process: control.Process{Role: role, Name: "missed"}, Version: version}}}}
+	}
 	for _, status := range []control.Status{
-		{Members: []control.MemberStatus{{Addr: "missed"}}}, {FrontsDown: []index.Node{missed}}, {WorkersDown: []string{"missed"}}, {SparesSilent: []string{"missed"}},
-		{Nodes: []control.NodeStatus{{Node: missed, Group: 1}}}, {Nodes: []control.NodeStatus{{Node: missed, Leaving: 1}}},
+		{Members: []control.MemberStatus{{Addr: "missed"}}}, {Members: []control.MemberStatus{{Addr: "missed", Up: true}}},
+		listing(control.NodeRole, 0), listing(control.FrontRole, 0), listing(control.ExporterRole, 0), listing(control.WorkerRole, 0),
 	} {
 		if err := checkRetirement(status, "new"); err == nil || !strings.Contains(err.Error(), "missed") {
 			t.Errorf("%+v: %v", status, err)
 		}
 	}
-	if err := checkRetirement(control.Status{Nodes: []control.NodeStatus{{Node: missed}, {Group: 1, Up: true}}}, "new"); err != nil {
-		t.Errorf("with a spare that has gone: %v", err)
+	if err := checkRetirement(listing(control.NodeRole, 7), "new"); err != nil {
+		t.Errorf("with a node that has answered: %v", err)
 	}
 }
 

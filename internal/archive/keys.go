@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
@@ -102,4 +104,12 @@ func (a Archive) StoreKey(ctx context.Context, credential *Key) error {
 	}
 	_, err = a.withKey(a.cluster, credential).putAgain(ctx, keyName(credential), body{secret: a.catalogKey[:]})
 	return err
+}
+
+// OtherKeys names the objects by which credentials other than these unlock the archive.
+func (a Archive) OtherKeys(ctx context.Context, credentials []*Key) ([]string, error) {
+	names, err := a.list(ctx, keysFolder)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(credentials, func(k *Key) bool { return strings.HasPrefix(name, keyName(k)) })
+	}), err
 }

@@ -97,6 +97,7 @@ func newLeader(c *Catalog) *leader {
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self)
 	l.upgrade = upgrade.NewTracker(log, upgrade.Config{Self: string(c.cfg.Self), Rules: c.rules, Expected: c.expectedProcesses, Listed: c.listed})
+	log.HoldsVersion = l.upgrade.Holds
 	l.archive = archiving.NewGate(log, c.archiveState, archiving.Config{
 		Env: c.env, Self: c.cfg.Self, Log: c.member, Nodes: l.nodes, Fetched: l.fetched, History: c.archiveHistory, Wake: l.review,
 	})

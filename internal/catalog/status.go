@@ -38,6 +38,9 @@ func (c *Catalog) localStatus() control.Status {
 		Panel: control.PanelStatus{Outlast: c.panelState.Outlast()}, Acknowledged: s.Acknowledged(), Degraded: c.degradedStatus(),
 	}
 	status.Settings = c.settings
+	if c.cfg.Holders != nil {
+		status.Credentials = c.cfg.Holders()
+	}
 	consensus := c.member.Status()
 	for _, member := range consensus.Members {
 		status.Members = append(status.Members, control.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member), Slow: slices.Contains(consensus.Slow, member)})
@@ -60,6 +63,7 @@ func (l *leader) rollCall(from caller, asked time.Duration) {
 	case !l.current():
 		l.reply(from, control.NotLeader, []byte(l.member.Leader()))
 	case slices.ContainsFunc(l.followers(), func(s *session.Session) bool { return l.nodes.Up(s) && s.HeardAt < asked }), !l.workers.HeardSince(asked),
+		!l.upgrade.HeardSince(asked),
 		l.log.Age() < session.SilentAfter && len(l.spares.Silent())+len(l.fronts.ExpectedExporters.Down()) > 0:
 		l.env.After(tickPeriod/2, func() { l.rollCall(from, asked) })
 	default:
@@ -92,9 +96,6 @@ func (l *leader) status() control.Status {
 	l.workers.FillStatus(&status, clash)
 	status.Upgrade, status.Readers = l.upgrade.Status(), l.readersStatus()
 	maps.DeleteFunc(status.Unfetched, func(worker string, _ int) bool { return l.upgrade.Waits(worker) })
-	if l.cfg.Holders != nil {
-		status.Credentials = l.cfg.Holders()
-	}
 	return status
 }
 

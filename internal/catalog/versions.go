@@ -36,7 +36,11 @@ func (c *Catalog) turnsAway(m loop.Message, decoded replication.Message) bool {
 	case replication.Report:
 		err = c.admitProgram(control.Process{Role: control.NodeRole, Name: report.Node.Name}, report.Program)
 	case replication.FrontReport:
-		err = c.admitProgram(control.Process{Role: control.FrontRole, Name: report.Node.Name}, report.Program)
+		role := control.FrontRole
+		if report.State == replication.FrontExporting {
+			role = control.ExporterRole
+		}
+		err = c.admitProgram(control.Process{Role: role, Name: report.Node.Name}, report.Program)
 	}
 	if err != nil {
 		c.drop(m, err)
@@ -66,6 +70,7 @@ func (c *Catalog) tickVersions() {
 func (c *Catalog) expectedProcesses() (expected []control.Process) {
 	for role, names := range map[control.Role][]string{
 		control.NodeRole: c.spareState.Names(), control.FrontRole: c.frontState.Names(), control.WorkerRole: c.workerState.Names(),
+		control.ExporterRole: c.frontState.ExporterNames(),
 	} {
 		for _, name := range names {
 			expected = append(expected, control.Process{Role: role, Name: name})

@@ -8,12 +8,18 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // Names returns those of the expected fronts.
-func (s *State) Names() (names []string) {
-	for _, n := range s.fronts {
+func (s *State) Names() []string { return s.fronts.names() }
+
+// ExporterNames returns those of the expected exporters.
+func (s *State) ExporterNames() []string { return s.exporters.names() }
+
+func (e expected) names() (names []string) {
+	for _, n := range e {
 		names = append(names, n.Name)
 	}
 	return names
@@ -48,6 +54,14 @@ func (e *Expected) vacant(n index.Node) bool {
 	})
 }
 
+func (e *Expected) holdsVersion(n index.Node) bool {
+	p := control.Process{Role: control.FrontRole, Name: n.Name}
+	if e.kind == logstate.KindExpectedExporters {
+		p.Role = control.ExporterRole
+	}
+	return e.roster.log.HoldsVersion(p)
+}
+
 // Down returns those that are expected and silent, by name.
 func (e *Expected) Down() []index.Node {
 	down := slices.DeleteFunc(slices.Clone(*e.logged), func(n index.Node) bool { return !e.down(n) })
@@ -64,7 +78,7 @@ func (e *Expected) update(working []index.Node) {
 	for _, n := range working {
 		i := next.index(n.Name)
 		if i < 0 {
-			i = slices.IndexFunc(next, e.vacant)
+			i = slices.IndexFunc(next, func(old index.Node) bool { return e.vacant(old) && (old.URL == n.URL || !e.holdsVersion(old)) })
 		}
 		if i < 0 {
 			next = append(next, n)

@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -76,5 +77,16 @@ func TestASilentFrontIsMissedUntilItIsForgottenAndItsURLStaysKnown(t *testing.T)
 	}
 	if f.run(time.Second, "f"); len(f.ExpectedFronts.Down()) != 0 || !slices.Contains(f.List().Known, "https://g") {
 		t.Fatalf("%v are down, and %v are known", f.ExpectedFronts.Down(), f.List().Known)
+	}
+}
+
+func TestNoNewFrontTakesThePlaceOfOneThatHoldsTheVersion(t *testing.T) {
+	f := newFixture()
+	f.HoldsVersion = func(p control.Process) bool { return p == control.Process{Role: control.FrontRole, Name: "old"} }
+	f.run(2*session.SilentAfter, "old", "upgraded")
+	f.run(2 * session.SilentAfter)
+	f.run(2*session.SilentAfter, "f", "g")
+	if down := f.ExpectedFronts.Down(); len(down) != 1 || down[0].Name != "old" {
+		t.Fatalf("%v are down", down)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -27,6 +28,9 @@ type Leader struct {
 	Propose func(record []byte) (index.Position, bool)
 	// Members returns the catalog's members.
 	Members func() []loop.Addr
+	// HoldsVersion reports whether a process keeps the cluster version from rising. The operator may be trying the
+	// new release, so such a one stays expected until it is forgotten, or another runs at its own URL.
+	HoldsVersion func(control.Process) bool
 	// BytesSince returns the size of the log past a position.
 	BytesSince func(index.Position) int64
 	Log        *slog.Logger

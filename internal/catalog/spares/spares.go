@@ -3,6 +3,7 @@
 package spares
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,8 @@ const missedFor = time.Hour
 // A list is a record, which replaces the last, and the row that keeps it.
 type list struct {
 	// names has every spare, in order. stopped has those that were stopped in good order, but only from cluster version 7 on.
-	names, stopped []string
+	// retired has those that have left a group, but only from version 8 on.
+	names, stopped, retired []string
 }
 
 var key = []byte{table.CatalogSpace, 'x'}
@@ -32,12 +34,18 @@ func readList(r *codec.Reader) (l list) {
 	if l.names = codec.List(r, (*codec.Reader).Text); r.Len() > 0 {
 		l.stopped = codec.List(r, (*codec.Reader).Text)
 	}
+	if r.Len() > 0 {
+		l.retired = codec.List(r, (*codec.Reader).Text)
+	}
 	return l
 }
 
 func (l list) append(dst []byte) []byte {
-	if dst = codec.AppendTexts(dst, l.names); len(l.stopped) > 0 {
+	if dst = codec.AppendTexts(dst, l.names); len(l.stopped)+len(l.retired) > 0 {
 		dst = codec.AppendTexts(dst, l.stopped)
+	}
+	if len(l.retired) > 0 {
+		dst = codec.AppendTexts(dst, l.retired)
 	}
 	return dst
 }
@@ -74,6 +82,8 @@ type Roster struct {
 	// known has every spare. The log follows it, and was last asked to at changedAt.
 	known     map[string]spare
 	changedAt index.Position
+	// groups are those of the map at the last Tick.
+	groups []index.Group
 }
 
 type spare struct {
@@ -86,18 +96,26 @@ type spare struct {
 
 // NewRoster takes over from earlier leaders.
 func NewRoster(log *logstate.Leader, nodes *session.Table, state *State) *Roster {
-	r := &Roster{log: log, nodes: nodes, state: state, known: map[string]spare{}}
+	r := &Roster{log: log, nodes: nodes, state: state, known: map[string]spare{}, groups: log.Groups()}
 	for _, name := range state.names {
-		r.known[name] = spare{heardAt: log.Since, stopped: slices.Contains(state.stopped, name)}
+		r.known[name] = spare{heardAt: log.Since, stopped: slices.Contains(state.stopped, name), retired: slices.Contains(state.retired, name)}
 	}
 	return r
 }
 
-// Tick adds new spares. It drops those that have joined a group, and retired ones that have stopped or been silent for long.
+// Tick adds new spares, and nodes that have left their group. It drops those that have joined a group, and retired ones that have stopped or been silent for long.
 func (r *Roster) Tick() {
 	if r.log.Shards == nil {
 		return
 	}
+	for _, g := range r.groups {
+		for _, node := range g.Nodes {
+			if !r.log.InMap(node.Name) { // It may have lost its place because it hangs.
+				r.known[node.Name] = spare{heardAt: r.log.Now(), retired: true}
+			}
+		}
+	}
+	r.groups = r.log.Groups()
 	for _, node := range r.nodes.Spares() {
 		r.known[node.Name] = spare{heardAt: r.log.Now(), retired: r.nodes.Latest(node.Name).WasPlaced}
 	}
@@ -109,7 +127,7 @@ func (r *Roster) Tick() {
 		}
 	}
 	next := r.listWithout("")
-	if r.changedAt <= r.log.Committed && (!slices.Equal(next.names, r.state.names) || !slices.Equal(next.stopped, r.state.stopped)) {
+	if r.changedAt <= r.log.Committed && !bytes.Equal(next.append(nil), r.state.append(nil)) {
 		r.propose(next) // If that fails, the next tick tries again.
 	}
 }
@@ -122,6 +140,9 @@ func (r *Roster) listWithout(left string) (l list) {
 		}
 		if l.names = append(l.names, name); r.known[name].stopped && r.log.Rules >= version.Seventh {
 			l.stopped = append(l.stopped, name)
+		}
+		if r.known[name].retired && r.log.Rules >= version.Eighth {
+			l.retired = append(l.retired, name)
 		}
 	}
 	return l

@@ -33,7 +33,7 @@ type Config struct {
 	Self string
 	// Rules are the newest that its program can follow.
 	Rules control.Rules
-	// Expected returns the spares, fronts and workers that the log lists.
+	// Expected returns the spares, fronts, exporters and workers that the log lists.
 	Expected func() []control.Process
 	// Listed is what the member remembers of those lists from before it led.
 	Listed Listed
@@ -112,6 +112,21 @@ func (t *Tracker) rolling() bool { return t.log.Rules >= version.Sixth }
 
 // HeardAll reports whether every process that runs has had time to report to this leader.
 func (t *Tracker) HeardAll() bool { return t.log.Age() >= session.SilentAfter }
+
+// HeardSince reports whether every process has either reported since a time or counts as silent.
+func (t *Tracker) HeardSince(since time.Duration) bool {
+	for _, r := range t.heard {
+		if r.version != 0 && r.at < since && t.log.Now()-r.at < session.SilentAfter {
+			return false
+		}
+	}
+	return true
+}
+
+// Holds reports whether the rise is pending, and a process was not last heard with the new program. Only the operator may then give up on it.
+func (t *Tracker) Holds(p control.Process) bool {
+	return t.pending() && t.heard[p].version < t.needed(p)
+}
 
 func (t *Tracker) propose() error {
 	at, ok := t.log.Propose(logstate.EncodeRules(t.cfg.Rules))

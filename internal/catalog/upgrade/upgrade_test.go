@@ -133,3 +133,16 @@ func TestIngestionStallsOnlyWithoutAWorkerOfTheLastRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAProcessThatWasLastHeardWithTheNewProgramMayBeReplaced(t *testing.T) {
+	c := newCluster(version.Seventh)
+	c.running["worker"] = version.Seventh
+	c.risesWithin(time.Second)
+	delete(c.running, "worker")
+	if c.risesWithin(2 * restartTime); !c.Holds(process("worker")) || c.Holds(process("front")) {
+		t.Errorf("the old worker holds the version: %v; the new front does: %v", c.Holds(process("worker")), c.Holds(process("front")))
+	}
+	if err := c.GiveUp(); err != nil || !c.risesWithin(time.Second) || c.Holds(process("worker")) {
+		t.Errorf("it is still held after the rise: %v", err)
+	}
+}

@@ -145,7 +145,9 @@ func (r *Roster) Tick() {
 // Readers may still ask at another URL, so one that may hang stays watched.
 func (r *Roster) vacate(l workerList, w control.Worker) workerList {
 	staying := r.NamesWhere(func(w control.Joining) bool { return !w.Stopping })
-	absent := slices.DeleteFunc(l.all(), func(name string) bool { return slices.Contains(staying, name) })
+	absent := slices.DeleteFunc(l.all(), func(name string) bool {
+		return slices.Contains(staying, name) || l.urls[name] != w.URL && r.log.HoldsVersion(control.Process{Role: control.WorkerRole, Name: name})
+	})
 	switch i := slices.IndexFunc(absent, func(name string) bool { return l.urls[name] == w.URL }); {
 	case i >= 0:
 		if l.urls[w.Name] = w.URL; slices.Contains(l.everReached, absent[i]) {

@@ -171,3 +171,17 @@ func TestAListWithoutURLsIsStillRead(t *testing.T) {
 		t.Errorf("got %v, %v", l, r.Err())
 	}
 }
+
+func TestAWorkerThatHoldsTheVersionGivesWayOnlyAtItsOwnURL(t *testing.T) {
+	at := func(name, url string) control.Joining {
+		return control.Joining{Worker: control.Worker{Name: name, URL: url}}
+	}
+	for url, want := range map[string][]string{"old": nil, "other": {"w"}} {
+		f := newFixture()
+		f.HoldsVersion = func(p control.Process) bool { return p == control.Process{Role: control.WorkerRole, Name: "w"} }
+		f.after(at("w", "old"))
+		if down := f.after(at("v", url)).WorkersDown; !slices.Equal(down, want) {
+			t.Errorf("with a new one at the %s URL, %v are down", url, down)
+		}
+	}
+}

@@ -79,7 +79,8 @@ type Status struct {
 	Unfetched map[string]int `json:"unfetched,omitempty"`
 	// TakingOver lists the new groups that own shards in Map, but none yet in the published map.
 	TakingOver []index.GroupID `json:"taking_over,omitempty"`
-	// Credentials says which sets are trusted by the leader, and by each role on each host that is connected to it.
+	// Credentials says which sets are trusted by this member, and by each role on each host that is connected to it.
+	// A process may reach only a follower, so the whole list takes a Probe of each member. Releases up to 7273c2bc give none in a Probe.
 	Credentials []auth.Holder `json:"credentials,omitempty"`
 	// Clashes describes each name that two running nodes or fronts, or two running workers, share.
 	Clashes []string `json:"clashes,omitempty"`
@@ -133,6 +134,8 @@ type MemberStatus struct {
 	Zone    string `json:"zone,omitempty"`
 	URL     string `json:"url,omitempty"`
 	Trouble string `json:"trouble,omitempty"`
+	// Credentials are its own Status.Credentials.
+	Credentials []auth.Holder `json:"-"`
 	// Access comes from Client.Examine.
 	Access ArchiveAccess `json:"archive_access,omitzero"`
 }

@@ -5,10 +5,11 @@ type Role string
 
 // A spare is a node.
 const (
-	MemberRole Role = "catalog"
-	WorkerRole Role = "ingest"
-	NodeRole   Role = "node"
-	FrontRole  Role = "front"
+	MemberRole   Role = "catalog"
+	WorkerRole   Role = "ingest"
+	NodeRole     Role = "node"
+	FrontRole    Role = "front"
+	ExporterRole Role = "export"
 )
 
 // A Process is one server of the cluster. A member's name is its address.
@@ -27,7 +28,8 @@ type ProcessVersion struct {
 // UpgradeStatus says how far the processes are from the leader's program. The cluster version is Status.Rules.
 type UpgradeStatus struct {
 	// Target is the newest version that the leader knows.
-	Target    uint64           `json:"target"`
+	Target uint64 `json:"target"`
+	// Processes are all that are expected or have reported lately. In the reply to a roll call, each with a Version has reported since the call.
 	Processes []ProcessVersion `json:"processes"`
 	// Awaited are those of Processes for which the rise to Target waits.
 	Awaited []ProcessVersion `json:"awaited,omitempty"`

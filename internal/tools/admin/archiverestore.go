@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,7 +51,7 @@ type ArchiveRestore struct {
 
 // Run returns the last segment of the log that the folder has. It writes to the archive only once nothing else can fail but the disk.
 func (r ArchiveRestore) Run(ctx context.Context, fs vfs.FS, dir string) (archive.Segment, error) {
-	tail, err := r.unlock(ctx)
+	tail, err := r.unlockForRestore(ctx)
 	if err != nil {
 		return tail, err
 	}
@@ -111,11 +112,25 @@ func (r *ArchiveRestore) unlock(ctx context.Context) (_ archive.Segment, err err
 	return archive.Segment{}, err
 }
 
+// unlockForRestore is unlock, but refuses credentials that have been replaced since. A copy of those keeps every earlier set.
+func (r *ArchiveRestore) unlockForRestore(ctx context.Context) (archive.Segment, error) {
+	tail, err := r.unlock(ctx)
+	if err != nil || r.AcceptRollback {
+		return tail, err
+	}
+	others, err := r.Archive.OtherKeys(ctx, r.Credentials)
+	if len(others) > 0 {
+		err = fmt.Errorf("a leader has run with credentials that this copy lacks, as the archive's %s shows. A restore would bring back retired credentials, and may change every pin. "+
+			"Use the present ones. If they are lost, restore with --accept-rollback, and replace the credentials at once. If those others are the older, delete that object", strings.Join(others, ", "))
+	}
+	return tail, err
+}
+
 var errRehearsed = errors.New("the restore would work")
 
 // Rehearse reads the archive, and replays its log in a temporary folder. It writes nothing to the archive.
 func (r ArchiveRestore) Rehearse(ctx context.Context) (catalog, entries archive.Verified, _ error) {
-	tail, err := r.unlock(ctx)
+	tail, err := r.unlockForRestore(ctx)
 	if err == nil {
 		catalog, err = r.Archive.Verify(ctx, archive.TableCopy, tail)
 	}

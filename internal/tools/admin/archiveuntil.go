@@ -36,7 +36,7 @@ type Branch struct {
 // RunUntil makes a member's folder and an archive for a separate cluster, which is as the original was at a point.
 // It only reads the original's archive. into must be unused.
 func (r ArchiveRestore) RunUntil(ctx context.Context, fs vfs.FS, dir string, until archive.Point, into archive.Archive) (Branch, error) {
-	tail, err := r.unlock(ctx)
+	tail, err := r.unlockForRestore(ctx)
 	if err != nil {
 		return Branch{}, err
 	}

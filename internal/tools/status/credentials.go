@@ -28,3 +28,26 @@ func rotation(s control.Status) []string {
 	}
 	return nil
 }
+
+// withHolders adds those that a list lacks.
+func withHolders(known, more []auth.Holder) []auth.Holder {
+	for _, h := range more {
+		if !slices.ContainsFunc(known, func(k auth.Holder) bool {
+			return k.Role == h.Role && k.Host == h.Host && slices.Equal(k.Trusts, h.Trusts)
+		}) {
+			known = append(known, h)
+		}
+	}
+	return known
+}
+
+// earlierCredentials finds a cluster that trusts only its first credentials, and has a key that later ones gave.
+func earlierCredentials(s control.Status) []string {
+	later := func(key index.OHTTPKey) bool { return auth.SetID(key.Set) != auth.FirstSet }
+	holders := auth.DescribeHolders(s.Credentials, func(h auth.Holder) bool { return slices.Equal(h.Trusts, []auth.SetID{auth.FirstSet}) })
+	if s.Map == nil || holders == "" || !slices.ContainsFunc(s.Map.OHTTP.Accepted(), later) {
+		return nil
+	}
+	return []string{"these run with other credentials than a pin's key is derived from, so that pin does not work: " + holders + ". If theirs were retired, " +
+		"restart them with the present ones. If theirs are new, run `hushdex key rotate`, publish the new pin, and run `hushdex key retire`"}
+}

@@ -143,6 +143,7 @@ func (p probes) describe(ctx context.Context, catalog *control.Client, cluster *
 		probe := p[m.Addr]
 		if probe != nil {
 			m.Name, m.Zone, m.URL, m.Trouble = probe.Member, probe.Zone, probe.URL, probe.Trouble
+			m.Credentials, cluster.Credentials = probe.Credentials, withHolders(cluster.Credentials, probe.Credentials)
 			if m.Settings = probe.Followed; !maps.Equal(probe.Settings, cluster.Settings) {
 				cluster.SettingsAwaited = append(cluster.SettingsAwaited, string(m.Addr))
 			}

@@ -39,7 +39,7 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	expired, expiring := certificates(cluster, time.Now())
 	return Report{
 		Status: cluster, Providers: providers,
-		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers))...),
+		Problems: append(problems(cluster), slices.Concat(expired, earlierCredentials(cluster), allSlow, crowding(cluster, providers))...),
 		Notices:  slices.Concat(slow, spaceNotices(cluster), missingSpares(cluster, false), outgrownPins(cluster), expiring, rotation(cluster), UnprovenFloors(cluster.Readers), upgradeNotices(cluster), conversion(cluster.Conversion), fallingBehind(providers), silence(providers)),
 	}
 }

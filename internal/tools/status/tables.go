@@ -83,7 +83,7 @@ func (r Report) processTable() table {
 			state = "writing a base"
 		}
 		t.add(!e.Up || e.Trouble != "" || e.LagSeconds >= lateExport, state,
-			"export", e.Name, fmt.Sprintf("%s, lag %.0f s", state, e.LagSeconds), e.URL, e.Zone, r.versionOf(control.FrontRole, e.Name))
+			"export", e.Name, fmt.Sprintf("%s, lag %.0f s", state, e.LagSeconds), e.URL, e.Zone, r.versionOf(control.ExporterRole, e.Name))
 	}
 	for _, f := range r.FrontsDown {
 		t.add(true, "down", "front", f.Name, "down", f.URL, f.Zone, r.versionOf(control.FrontRole, f.Name))

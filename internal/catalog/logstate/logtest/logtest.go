@@ -45,8 +45,9 @@ func New(groups int, readers ...logstate.Readers) *Log {
 	l.Leader = &logstate.Leader{
 		View: &logstate.View{Checkpoints: logstate.Checkpoints{{}}}, Epoch: Epoch, Since: l.Clock,
 		Now: func() time.Duration { return l.Clock }, Random: rand.New(rand.NewPCG(1, 1)).Uint64, Propose: l.propose,
-		Members:    func() []loop.Addr { return []loop.Addr{"m1", "m2", "m3"} },
-		BytesSince: func(at index.Position) int64 { return int64(l.Committed-at) << 10 }, Log: slog.New(slog.DiscardHandler),
+		Members:      func() []loop.Addr { return []loop.Addr{"m1", "m2", "m3"} },
+		HoldsVersion: func(control.Process) bool { return false },
+		BytesSince:   func(at index.Position) int64 { return int64(l.Committed-at) << 10 }, Log: slog.New(slog.DiscardHandler),
 	}
 	l.Append(logstate.Founding{Cluster: Cluster, Sealing: control.Sealing{Format: index.Compact}}.Encode())
 	l.Append(logstate.EncodeRules(control.Rules{Version: 1}))
