@@ -381,6 +381,11 @@ func turnAwayAfterTheRise(t *testing.T, from localtest.Release) {
 	t.Log("the last release opens no folder that has seen the rise, but for a worker's, whose notes a restore needs")
 	c.roll(c.new, member, node, front, worker)
 	c.awaitRisen()
+	backup := filepath.Join(t.TempDir(), "backup")
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	if o := run(t, c.old, "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--accept-rollback"); o.code == 0 || !strings.Contains(o.stderr, "release") {
+		t.Fatalf("the last release restores a later backup: %+v", o)
+	}
 	worker.Stop()
 	worker.SetBinary(c.old)
 	check(worker.Start())

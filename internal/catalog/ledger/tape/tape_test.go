@@ -28,9 +28,14 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// eachReleasedTape gives tapes that release ab2859b0 has recorded or generated, with that release's results.
+// eachReleasedTape gives the tapes of release ab2859b0, whose rules are frozen.
 func eachReleasedTape(t *testing.T, do func(t *testing.T, events []Event, results []byte)) {
-	archive := must(zip.OpenReader("testdata/ab2859b0.zip"))
+	eachTapeOf(t, "ab2859b0", do)
+}
+
+// eachTapeOf gives tapes that a release has recorded or generated, with that release's results.
+func eachTapeOf(t *testing.T, release string, do func(t *testing.T, events []Event, results []byte)) {
+	archive := must(zip.OpenReader("testdata/" + release + ".zip"))
 	defer archive.Close()
 	names := must(fs.Glob(archive, "tapes/*"))
 	if len(names) == 0 {
@@ -46,16 +51,18 @@ func eachReleasedTape(t *testing.T, do func(t *testing.T, events []Event, result
 // During an upgrade, members of both programs apply one log.
 func TestTheReleasedRulesGiveTheReleasedResults(t *testing.T) {
 	t.Parallel()
-	eachReleasedTape(t, func(t *testing.T, events []Event, results []byte) {
-		if err := NewPlayer().Check(events, results); err != nil {
-			t.Fatal(err)
-		}
-	})
+	for _, release := range []string{"ab2859b0", "7273c2bc"} {
+		eachTapeOf(t, release, func(t *testing.T, events []Event, results []byte) {
+			if err := NewPlayer().Check(events, results); err != nil {
+				t.Fatal(release, err)
+			}
+		})
+	}
 }
 
 func TestARiseChangesNoProvidersContexts(t *testing.T) {
 	t.Parallel()
-	eachReleasedTape(t, func(t *testing.T, events []Event, _ []byte) {
+	check := func(t *testing.T, events []Event, _ []byte) {
 		p := NewPlayer()
 		p.PlayAll(events)
 		c := wire.Client{Catalog: queried(func(query []byte) ([]byte, error) { return ledger.New().Query(p.Table(), 1<<40, 1<<40, query) })}
@@ -70,7 +77,9 @@ func TestARiseChangesNoProvidersContexts(t *testing.T) {
 		if askListings(c); !reflect.DeepEqual(before, contexts()) {
 			t.Fatalf("they were %+v, and are %+v", before, contexts())
 		}
-	})
+	}
+	eachReleasedTape(t, check)
+	eachTapeOf(t, "7273c2bc", check)
 }
 
 // Two members that differed here, as by a map's order, would stop the cluster.
