@@ -34,7 +34,9 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -72,11 +74,14 @@ func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, 
 func applyStep(live *rows.State, sealer seal.Sealer, at index.Position, by auth.Role, step control.Step) (*rows.Tx, *wire.Refusal) {
 	var s wire.Logged
 	if err := coding.DecodeAtLeast(coding.Sixth, step.Command, &s); err != nil {
-		return nil, wire.Refuse(wire.Invalid, "command: %v", err)
+		return nil, wire.Unreadable(err)
+	}
+	operated, _ := s.Command.(*operator.Command)
+	if operated != nil && operated.Automatic && !live.Under(version.Eighth) { // as release 7273c2bc does
+		return nil, wire.Unreadable(codec.ErrMalformed)
 	} else if step.Command[0] < coding.Newest && !wire.MeansTheSame(s.Command) {
 		return nil, wire.Refuse(wire.Outdated, "the step was planned before the cluster version rose, or by an earlier release")
 	}
-	operated, _ := s.Command.(*operator.Command)
 	_, advances := s.Command.(*wire.Advance)
 	scoped := rebuild.StateIn(live, s.Scope)
 	switch needed := s.Sender(); {

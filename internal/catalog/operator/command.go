@@ -152,10 +152,13 @@ type Command struct {
 	// Forget makes a Reset read the chains of Peer and Others anew, and then drop all that they had. Accept lets it do so even if it may have misordered publishers.
 	// Accept also lets a Skip drop advertisements that were never seen.
 	Forget, Accept bool
-	Others         []peer.ID
-	Succession     []peer.ID
-	SmallLimit     SmallLimit
-	Value          string
+	// Automatic marks a SetStanding, an AllowPublisher or an AllowServing that a tool has worked out. The ledger refuses it if it
+	// differs from an earlier decision. Rules before the eighth cannot read it.
+	Automatic  bool
+	Others     []peer.ID
+	Succession []peer.ID
+	SmallLimit SmallLimit
+	Value      string
 
 	// These are for the leader's. History, if set, is the command of a step that lists this one in the history.
 	History  []byte
@@ -361,7 +364,7 @@ func (c *Command) Code(to *coding.Coder) {
 	to.CID(&c.Ad)
 	coding.Number(to, &c.OnMissing)
 	coding.List(to, &c.Addrs, coding.Text)
-	to.Flag(&c.Forget)
+	to.Flags(&c.Forget, &c.Automatic)
 	to.Flag(&c.Accept)
 	coding.List(to, &c.Others, coding.Text)
 	coding.List(to, &c.Succession, coding.Text)

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -70,4 +71,77 @@ func TestAPublisherThatOnlyServesCannotSignForAnExtendedProvider(t *testing.T) {
 	w.order(operator.Command{Verb: operator.AllowPublisher, Peer: owner, Publisher: host.id})
 	host.sync()
 	w.wantState(wire.Acknowledged, id)
+}
+
+func newHosting(t *testing.T) hosting {
+	h := hosting{newWorld(t).publisher("host"), peerID("owner")}
+	h.order(operator.Command{Verb: operator.AllowServing, Peer: h.owner, Publisher: h.id})
+	return h
+}
+
+func (h hosting) wantDoubt(text string) {
+	h.t.Helper()
+	if err := h.try(); err == nil || !strings.Contains(err.Error(), text) || h.chain().Doubt != wire.MayBeMadeUp {
+		h.t.Fatalf("the chain ends with %v, in doubt %d", err, h.chain().Doubt)
+	}
+}
+
+func TestAPublisherThatOnlyServesAddsNoExtendedProviderUnasked(t *testing.T) {
+	h, helper := newHosting(t), peerID("helper")
+	h.add(h.owner, "a", 1)
+	h.publishFor(h.owner, listing(wire.Ad{}, h.owner))
+	h.sync()
+
+	h.publishFor(h.owner, listing(wire.Ad{}, h.owner, h.id))
+	h.wantDoubt("makes " + h.id.String() + " an extended provider")
+	h.skipStuck()
+	h.sync()
+	if got := h.provider(h.owner).Extended; len(got) != 1 {
+		t.Fatalf("the extended providers are %v", got)
+	}
+
+	h.publishFor(h.owner, listing(wire.Ad{}, h.owner, helper))
+	h.wantDoubt("hushdex provider accept " + h.id.String())
+	h.accept()
+	h.sync()
+	h.publishFor(h.owner, listing(h.adding("b", "m", 2), h.owner, helper)) // which names nobody new
+	h.sync()
+	h.wantShown(1, 2)
+}
+
+func TestAPublisherThatOnlyServesUsesNoSignatureTwice(t *testing.T) {
+	for _, by := range []string{"the same host", "a mirror"} {
+		h := newHosting(t)
+		before := h.add(h.owner, "a", 1)
+		h.publishFor(h.owner, removing("a"))
+		h.add(h.owner, "b", 2)
+		if by == "a mirror" {
+			h.source = h.publisher("mirror")
+			h.order(operator.Command{Verb: operator.AllowServing, Peer: h.owner, Publisher: h.id})
+			h.head = before
+			h.sync()
+		}
+		h.head = before
+		h.publishFor(h.owner, removing("b")) // The signature of the other removal fits this one.
+		h.wantDoubt("does not follow the provider's last advertisement")
+		h.wantShown(2)
+
+		h.accept() // The provider says that it has restored its chain.
+		h.sync()
+		h.add(h.owner, "c", 3)
+		h.wantShown(3)
+	}
+}
+
+func TestAProviderMovesBetweenHostsThatOnlyServeUnaided(t *testing.T) {
+	for _, continues := range []bool{true, false} {
+		h := newHosting(t)
+		last := h.add(h.owner, "a", 1)
+		h.source = h.publisher("next")
+		if h.order(operator.Command{Verb: operator.AllowServing, Peer: h.owner, Publisher: h.id}); continues {
+			h.head = last
+		}
+		h.add(h.owner, "b", 2)
+		h.wantShown(1, 2)
+	}
 }

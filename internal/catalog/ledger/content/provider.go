@@ -8,15 +8,18 @@ import (
 	"github.com/hushdex/hushdex/internal/address"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // Begin gives a provider its number, with its first advertisement.
 func Begin(x *rows.Tx, p *rows.Provider) { p.Number, p.Draft = x.NewProviderNumber(), x.Rebuild != nil }
 
-// UpdateProvider shows a provider, with the addresses and extended providers that an advertisement gives it.
+// UpdateProvider gives a provider the addresses and extended providers of an advertisement.
 func UpdateProvider(x *rows.Tx, p *rows.Provider, ad *wire.Ad) {
-	p.Hidden = false
+	if !x.Under(version.Eighth) { // Since then, only package presence decides that.
+		p.Hidden = false
+	}
 	addrs := ad.Addrs
 	if !slices.Equal(addrs, p.Addrs) { // They rarely change, and parsing them takes microseconds.
 		addrs = address.Dialable(addrs)

@@ -248,6 +248,7 @@ func DropAll(x *rows.Tx, publisher peer.ID) {
 	if x.Chain(publisher).Gaps {
 		x.DeleteAll(rows.Key(rows.ListSpace, string(publisher)))
 		x.DeleteAll(rows.Key(rows.AbandonedSpace, string(publisher)))
+		NoteClosed(x, publisher) // which leaves no row of a stranger that is forgotten
 	}
 }
 

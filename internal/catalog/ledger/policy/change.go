@@ -2,6 +2,7 @@ package policy
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -10,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // A Change is what an operator command has done to a provider's policy.
@@ -36,12 +38,15 @@ func Edit(x *rows.Tx, o *operator.Command) (*Change, *wire.Refusal) {
 	p, change := x.Policy(o.Peer), &Change{Command: o, Concerned: Speakers(x.State, o.Peer)}
 	before, was := coding.Encode(p), p.Standing
 	switch {
+	case o.Automatic && overrides(p, o) != "":
+		return nil, wire.Refuse(wire.Decided, "%s", overrides(p, o))
 	case o.Verb == operator.SetQuota || o.Verb == operator.AmendQuota:
 		p.Quota = o.QuotaAfter(p.Quota)
 	case o.Verb == operator.SetSuccession:
 		p.Succession = o.Succession
 	case o.Verb == operator.SetStanding && o.Standing <= operator.Denied:
 		p.Standing, change.Widened = o.Standing, o.Standing != was && o.Standing != operator.Denied
+		p.Delisted = o.Standing == operator.Unlisted && x.Under(version.Eighth)
 	case o.Verb == operator.AllowServing && o.Publisher == o.Peer:
 		return nil, wire.Refuse(wire.Invalid, "a provider's own key always signs for it")
 	case o.Verb.AllowsPublisher() && o.Publisher != "":
@@ -65,6 +70,20 @@ func Edit(x *rows.Tx, o *operator.Command) (*Change, *wire.Refusal) {
 	change.WasDenied, change.DenialChanged = was == operator.Denied, (was == operator.Denied) != (p.Standing == operator.Denied)
 	x.Set(rows.Key(rows.PolicySpace, string(o.Peer)), p)
 	return change, nil
+}
+
+// overrides returns the earlier decision that a command would change, or "".
+func overrides(p *wire.Policy, o *operator.Command) string {
+	switch serves := o.Verb == operator.AllowServing; {
+	case o.Verb == operator.SetStanding && !p.Undecided() && p.Standing != o.Standing:
+		return fmt.Sprintf("it stays %s here", p.Standing)
+	case !o.Verb.AllowsPublisher():
+	case slices.Contains(p.Revoked, o.Publisher):
+		return fmt.Sprintf("its publisher %s stays revoked here", o.Publisher)
+	case slices.Contains(p.Publishers, o.Publisher) && slices.Contains(p.ServeOnly, o.Publisher) != serves:
+		return fmt.Sprintf("its publisher %s keeps the permission that it has here", o.Publisher)
+	}
+	return ""
 }
 
 func allowPublisher(x *rows.Tx, p *wire.Policy, change *Change) {

@@ -18,7 +18,9 @@ func Restricting(s *rows.State, o, defaults *operator.Command) wire.Command {
 		o.Verb == operator.AllowServing && o.Publisher != o.Peer && SignsFor(s, o.Publisher, o.Peer),
 		o.Verb == operator.Configure && o.Name == settings.Open && mayClose(s, o.Value),
 		o.Verb == operator.RevokePublisher, o.Verb == operator.SetOnMissing && o.OnMissing == operator.MissingWaits:
-		return o
+		kept := *o
+		kept.Automatic = false // It has had its effect, whatever was decided before.
+		return &kept
 	case o.Verb == operator.SetQuota || o.Verb == operator.AmendQuota:
 		old, next := QuotaUnder(s, o.Peer, s.Globals()), o.Quota
 		if o.Verb == operator.SetQuota {

@@ -34,6 +34,11 @@ func (l *list) edit(x *rows.Tx) *wire.Reading {
 }
 
 func (l *list) advance(x *rows.Tx, a *wire.Advance) *wire.Refusal {
+	if lists.AwaitReopening(x.State, l.owner, a.Open) {
+		return wire.Refuse(wire.Outdated, "the list must be read from its start, since the index has been opened")
+	} else if !a.Open {
+		lists.NoteClosed(x, l.owner)
+	}
 	row := l.opened()
 	lists.DropPassed(x, a, row)
 	if refusal := applyOps(x, l, &row.Reading, a); refusal != nil {

@@ -31,6 +31,7 @@ func (l *liveChain) advance(x *rows.Tx, a *wire.Advance) *wire.Refusal {
 	if refusal := applyOps(x, l, &ch.Reading, a); refusal != nil {
 		return refusal
 	}
+	lists.NoteOpenness(x, l.publisher, a.Open)
 	l.afterOps(x, a, &was)
 	rebuild.ChainMoved(x, a, &was, forked)
 	if a.Forget {
@@ -101,7 +102,8 @@ func (l *liveChain) afterOps(x *rows.Tx, a *wire.Advance, was *wire.Reading) {
 // decide puts a provider's advertisements behind those that still wait on one of its lists.
 func (l *liveChain) decide(ad *wire.Ad, open bool) (wire.Action, rejection) {
 	action, why := l.decideAlone(ad, open)
-	if action == wire.Apply && (lists.Opened(l.State, l.publisher, ad.Provider) != nil || lists.OthersPending(l.State, l.publisher, ad.Provider)) {
+	if action == wire.Apply && (lists.Opened(l.State, l.publisher, ad.Provider) != nil || lists.OthersPending(l.State, l.publisher, ad.Provider) ||
+		lists.AwaitReopening(l.State, ad.Provider, open)) {
 		action = wire.Defer
 	}
 	return action, why
@@ -181,7 +183,7 @@ func (l *liveChain) describe(open bool, acknowledged index.Position) *wire.Publi
 		p.NoRoom = contacts.NoRoom(s, id, s.Globals().Contacts)
 	}
 	p.Debtors, p.Lists, p.Rebuilds = refetch.Debtors(s, id), lists.AllOpened(s, id), rebuild.Tasks(s, id)
-	p.Postponers = refetch.Postponers(s, id, open)
+	p.Postponers, p.Reopens = refetch.Postponers(s, id, open), lists.AnyAwaitReopening(s, id, open)
 	p.AfterSkip = slices.ContainsFunc(policy.SharingWith(s, id), func(other peer.ID) bool { return s.Chain(other).Blind > 0 })
 	for _, d := range p.Debtors {
 		if p.Held.State == "" && s.Provider(d.Provider).Refetch.Gate == rows.HeldForChains {

@@ -8,11 +8,13 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/content"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/history"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/lists"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/presence"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rebuild"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/refetch"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // applyOps applies a step's ops to a reading, which has come this far, and moves it on.
@@ -25,7 +27,21 @@ func applyOps(x *rows.Tx, r Reading, at *wire.Reading, a *wire.Advance) *wire.Re
 		}
 	}
 	history.EndOps(at, a)
+	if x.Rebuild == nil && x.Under(version.Eighth) {
+		reviewChanged(x, a.Ops)
+	}
 	return nil
+}
+
+// reviewChanged hides or shows the providers that some ops have changed. Those may have come from a mirror, while the publisher is silent.
+func reviewChanged(x *rows.Tx, ops []wire.Op) {
+	var last peer.ID
+	for i := range ops {
+		if op := &ops[i]; op.Action.Changes() && op.Ad.Provider != last {
+			last = op.Ad.Provider
+			presence.Review(x, last)
+		}
+	}
 }
 
 func applyOp(x *rows.Tx, r Reading, at *wire.Reading, a *wire.Advance, op *wire.Op) *wire.Refusal {
@@ -33,6 +49,9 @@ func applyOp(x *rows.Tx, r Reading, at *wire.Reading, a *wire.Advance, op *wire.
 		return r.refetch(x, a, op)
 	}
 	why, refusal := checkOp(x, r, at, op, a.Open)
+	if refusal == nil {
+		refusal = checkHosted(x, r, op)
+	}
 	if refusal == nil {
 		refusal = r.comeTo(x, op)
 	}

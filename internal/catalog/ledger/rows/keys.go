@@ -76,6 +76,7 @@ const (
 	OpenListSpace  = 'O' // publisher, provider: wire.OpenList
 	AbandonedSpace = 'A' // publisher, its Sequence at a fork: the Sequence that it forked from
 	SignerSpace    = 'S' // signer, extended provider, publisher, provider: nothing; that list has an item that lacks that permission
+	ReopenedSpace  = 'j' // provider: nothing; its lists have been reconsidered since the index was last closed to it
 
 	// Package refetch:
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -88,6 +89,9 @@ func (c Client) Send(now time.Time, command Command, runs ...index.Run) (wait fu
 		var refusal Refusal
 		if err := coding.Decode(receipt.Reply, &refusal); err != nil {
 			return 0, fmt.Errorf("the ledger's reply: %w", err)
+		}
+		if o, ok := command.(*operator.Command); ok && o.Automatic && refusal == *Unreadable(codec.ErrMalformed) {
+			return 0, Refuse(Outdated, AwaitsUpgrade)
 		}
 		return 0, &refusal
 	}

@@ -11,6 +11,8 @@ import (
 // A Policy is what the operator has decided about one provider.
 type Policy struct {
 	Standing operator.Standing
+	// Delisted means that the operator has made it Unlisted, which is otherwise no decision. Only rules 8 set it.
+	Delisted bool
 	// Publishers may serve the provider's advertisements, as it may itself. All but those in ServeOnly may sign them too.
 	Publishers, ServeOnly []peer.ID
 	Quota                 operator.Quota
@@ -25,8 +27,20 @@ type Policy struct {
 	WidenedAt index.Position
 }
 
+// delisted is the stored form of Unlisted, if the operator has set that.
+const delisted = operator.Denied + 1
+
+// Undecided reports whether the operator has said nothing of the peer's standing.
+func (p *Policy) Undecided() bool { return p.Standing == operator.Unlisted && !p.Delisted }
+
 func (p *Policy) Code(c *coding.Coder) {
-	coding.Number(c, &p.Standing)
+	standing := p.Standing
+	if p.Delisted {
+		standing = delisted
+	}
+	if coding.Number(c, &standing); c.Reading() {
+		p.Standing, p.Delisted = standing%delisted, standing == delisted
+	}
 	coding.List(c, &p.Publishers, coding.Text)
 	p.Quota.Code(c)
 	if c.Has(coding.Second) {

@@ -165,6 +165,8 @@ const (
 	MayExposeGap
 	// MayBeOlder means that it may be older than what another chain has applied, since a restore has lost their order.
 	MayBeOlder
+	// MayBeMadeUp means that a publisher that may only serve may have changed it.
+	MayBeMadeUp
 )
 
 // A Partial is an advertisement of which only the first pieces are committed.

@@ -41,6 +41,8 @@ type Publisher struct {
 	Provider peer.ID
 	// Lists are those that are open. In the Scope of one, that is the only one.
 	Lists []OpenList
+	// Reopens means that the chain's next step opens more, since the index has been opened. Only rules 8 set it.
+	Reopens bool
 	// Rebuilds are those that read the chain.
 	Rebuilds []RebuildTask
 	// Goal is for the Scope of a rebuild. Its Cursor is also set in that of a list.
@@ -76,7 +78,7 @@ func (p *Publisher) Code(c *coding.Coder) {
 	p.Goal.Code(c)
 	c.Flag(&p.MustPass)
 	c.Flag(&p.ChecksHeads)
-	c.Flag(&p.AllRead)
+	c.Flags(&p.AllRead, &p.Reopens)
 	coding.Number(c, &p.MostAds)
 	coding.Number(c, &p.SmallLimit)
 	if c.Has(coding.Seventh) {

@@ -32,6 +32,10 @@ const (
 	InDoubt
 	// Unordered: the step may be older than another chain's, and a restore has lost their order.
 	Unordered
+	// Unvouched: a publisher that may only serve may have made the step's advertisement from the provider's signatures.
+	Unvouched
+	// Decided: the step is an automatic command, and the operator has decided otherwise.
+	Decided
 )
 
 // A Refusal is the reply to a step that changed nothing.
@@ -54,6 +58,9 @@ func (r *Refusal) Code(c *coding.Coder) {
 func Refuse(cause Cause, format string, args ...any) *Refusal {
 	return &Refusal{Cause: cause, Reason: fmt.Sprintf(format, args...)}
 }
+
+// Unreadable returns the refusal of a step that does not decode.
+func Unreadable(err error) *Refusal { return Refuse(Invalid, "command: %v", err) }
 
 // A Command is an *Announce, *Announces, a *Sampled, an *Advance, an *operator.Command, a *Takedown, a *Note or an *Upkeep.
 type Command interface {
@@ -151,7 +158,7 @@ func MeansTheSame(command Command) bool {
 	case *Announce, *Takedown, *Note:
 		return true
 	case *operator.Command:
-		return command.Verb <= operator.AmendQuota
+		return command.Verb <= operator.AmendQuota && !command.Automatic
 	}
 	return false
 }

@@ -82,6 +82,8 @@ func (e *BlockedError) Doubt() wire.Doubt {
 		return wire.MayPrecedeSkip
 	case refused && refusal.Cause == wire.Unordered:
 		return wire.MayBeOlder
+	case refused && refusal.Cause == wire.Unvouched:
+		return wire.MayBeMadeUp
 	}
 	return wire.NoDoubt
 }

@@ -130,7 +130,7 @@ func (s *Sender) Report(atHead, forget bool) error {
 	if s.passUnmarked(old.Cursor); atHead {
 		s.state.unmarked = nil
 	}
-	if !forget && s.token == old.Token && len(s.state.unmarked) == 0 && tellsNothingNew(&p, &old.Progress) {
+	if !forget && !old.Reopens && s.token == old.Token && len(s.state.unmarked) == 0 && tellsNothingNew(&p, &old.Progress) {
 		return nil
 	}
 	err := s.Commit(wire.Advance{AtHead: atHead, Forget: forget, Queued: s.state.unmarked})
