@@ -139,6 +139,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [publishing-package](publishing-package.md) | Append-only packs and shared writes let a service save 7,000 advertisements a second, in a folder that can still be copied and shared. | |
 | [publisher-folder-damage](publisher-folder-damage.md) | A pack records where its confirmed records end, which tells damage from an interrupted write. | |
 | [long-lists](long-lists.md) | Late permission for 300,000 advertisements takes time in proportion to their number. | |
+| [what-a-host-can-change](what-a-host-can-change.md) | Every field that IPNI's signatures leave open. Borders come from the signed bytes, and a serving host's fork or new extended provider waits for the operator. The newest advertisement's context ID stays open. | |
 
 ## Catalog
 
@@ -178,6 +179,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [reading-ahead-of-the-applier](reading-ahead-of-the-applier.md) | Reading a batch's old rows at once saves the applier two fifths of its time on a slow disk. One applier stays short of 10,000 a second. | |
 | [leads-about-members](leads-about-members.md) | Leads about the catalog's members that ended without a fix. | |
 | [witnesses-after-a-power-cut](witnesses-after-a-power-cut.md) | No worker vouches for the log. A small cluster that loses a node in a power cut waits for `catalog trust`, unless it has an archive. | |
+| [rules-8](rules-8.md) | One ledger follows rules 7 and 8, and tests the version where they differ. 6,072 tapes of 7273c2bc give the same results. | |
 
 ## Privacy and formats
 

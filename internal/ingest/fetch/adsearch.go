@@ -20,6 +20,8 @@ const (
 	searchSlice = 5 * time.Second
 	// searchPause is the least time from the end of a search to the next from the same head, which finds again what was forgotten.
 	searchPause = time.Hour
+	// missingPause is the least time between requests for a missing advertisement, and how long one must be missing to end a search.
+	missingPause = 2 * time.Second
 )
 
 var errSearching = errors.New("the chain is still being searched for their advertisement, which names their file in the CAR mirror")
@@ -36,8 +38,12 @@ type adSearch struct {
 	turn chan struct{}
 	// The search began at head, goes on at next, and ends before until. next is undefined once it has ended.
 	head, next, until cid.Cid
-	// wholeAt is when a search last came to the chain's start.
+	// wholeAt is when a search last came as far back as it could.
 	wholeAt time.Time
+	// missing is the advertisement at which it has ended short of the chain's start, if any. The publisher has said
+	// that it lacks that one from missingSince until askedAt, which may be no more than a fault of its proxy.
+	missing               cid.Cid
+	missingSince, askedAt time.Time
 }
 
 // searchMirrors reads a block of some entries from the file of any advertisement that has them. r.ad, if set, has been tried.
@@ -64,8 +70,8 @@ func (c *Client) searchForAd(ctx context.Context, root, tried cid.Cid, deadline 
 	for {
 		if ad, found := c.network.adsOfEntries.Get(entriesOf{c.id, root}); found && ad != tried {
 			return ad, nil
-		} else if !s.next.Defined() && !s.restart(c.newestHead(), !found) {
-			return cid.Undef, carmirror.ErrAbsent
+		} else if !s.next.Defined() && !s.restart(c.newestHead(), !found) && !s.resume() {
+			return cid.Undef, s.outcome()
 		} else if time.Now().After(deadline) {
 			return cid.Undef, errSearching
 		}
@@ -74,10 +80,14 @@ func (c *Client) searchForAd(ctx context.Context, root, tried cid.Cid, deadline 
 			err = c.noteEntries(ctx, ad)
 		}
 		switch {
+		case err == nil && s.next == s.missing:
+			s.next, s.missing = ad.Previous, cid.Undef
 		case err == nil:
 			s.next = ad.Previous
-		case errors.Is(err, ErrMissing), errors.Is(err, ErrMalformed), errors.Is(err, ErrLimit):
-			s.next = cid.Undef
+		case errors.Is(err, ErrMissing):
+			s.endAtMissing()
+		case errors.Is(err, ErrMalformed), errors.Is(err, ErrLimit):
+			s.next, s.missing = cid.Undef, cid.Undef
 		default:
 			return cid.Undef, fmt.Errorf("%w: %s", errSearching, err.Error())
 		}
@@ -116,6 +126,30 @@ func (s *adSearch) restart(head cid.Cid, forgotten bool) bool {
 	}
 	s.head, s.next = head, head
 	return true
+}
+
+func (s *adSearch) endAtMissing() {
+	if s.askedAt = time.Now(); s.missing != s.next {
+		s.missing, s.missingSince = s.next, s.askedAt
+	}
+	s.next = cid.Undef
+}
+
+// resume goes on at the missing advertisement, if it is time to ask for that again.
+func (s *adSearch) resume() bool {
+	if !s.missing.Defined() || time.Since(s.askedAt) < missingPause {
+		return false
+	}
+	s.next, s.until = s.missing, cid.Undef
+	return true
+}
+
+// outcome returns why a search that has ended has not found some entries.
+func (s *adSearch) outcome() error {
+	if s.missing.Defined() && s.askedAt.Sub(s.missingSince) < missingPause {
+		return errSearching
+	}
+	return carmirror.ErrAbsent
 }
 
 // newestHead returns the last that the chain has followed, or cid.Undef.

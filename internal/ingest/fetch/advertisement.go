@@ -11,7 +11,6 @@ import (
 	"github.com/ipld/go-ipld-prime/datamodel"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/libp2p/go-libp2p/core/record"
 	"github.com/multiformats/go-multiaddr"
 )
 
@@ -215,11 +214,11 @@ func (ad *Advertisement) Verify() error {
 	if ad.Extended != nil {
 		// go-libipni has checked these envelopes, but does not tell whose keys they hold.
 		for i, p := range ad.Extended.Providers {
-			envelope, err := record.UnmarshalEnvelope(p.signature)
+			envelope, err := envelopeOf(p.signature, extendedPayloadType)
 			if err != nil {
-				return err
+				return failure(fmt.Errorf("bad signature of extended provider %s", p.ID), err)
 			}
-			ad.Extended.Providers[i].Signer, err = peer.IDFromPublicKey(envelope.PublicKey)
+			ad.Extended.Providers[i].Signer, err = holderOf(envelope)
 			if err != nil {
 				return err
 			}

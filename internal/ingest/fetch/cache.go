@@ -150,6 +150,11 @@ func ageOf(header http.Header) int {
 	return 0
 }
 
+// CachedBefore reports whether a cache says that it has kept an answer since before t.
+func CachedBefore(header http.Header, t time.Time) bool {
+	return float64(ageOf(header)) > time.Since(t).Seconds()
+}
+
 // ErrCachedEarlier is for a head that a cache has kept since before the Client was made.
 var ErrCachedEarlier = fmt.Errorf("%w: a cache's Age header shows an old copy, which must expire or be purged", ErrRefused)
 
@@ -157,7 +162,7 @@ var ErrCachedEarlier = fmt.Errorf("%w: a cache's Age header shows an old copy, w
 func (c *Client) noteAge(a *candidate, header http.Header) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a.cachedEarlier = float64(ageOf(header)) > time.Since(c.made).Seconds()
+	a.cachedEarlier = CachedBefore(header, c.made)
 }
 
 func (c *Client) noteCache(a *candidate, why error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -16,17 +17,40 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// signatureDomain is that of IPNI's envelopes.
-const signatureDomain = "indexer"
+const (
+	// signatureDomain is that of IPNI's envelopes.
+	signatureDomain = "indexer"
+	// An envelope's payload type is signed too. Only it tells the two kinds of signature apart, and go-libipni does not check it.
+	adPayloadType       = "/indexer/ingest/adSignature"
+	extendedPayloadType = "/indexer/ingest/extendedProviderSignature"
+)
 
 var verifier signature.Verifier
 
-// signerOf is ad.VerifySignature, which cannot be given a faster check.
+// signerOf is ad.VerifySignature, with a check of the payload type, and a faster one of the usual signature.
 func signerOf(ad *schema.Advertisement) (peer.ID, error) {
-	var envelope pb.Envelope
-	if ad.ExtendedProvider != nil || proto.Unmarshal(ad.Signature, &envelope) != nil || !usuallySigned(ad, &envelope) {
+	envelope, err := envelopeOf(ad.Signature, adPayloadType)
+	if err != nil {
+		return "", err
+	} else if ad.ExtendedProvider != nil || !usuallySigned(ad, envelope) {
 		return ad.VerifySignature()
 	}
+	return holderOf(envelope)
+}
+
+// envelopeOf decodes a signature that must have been made for one purpose. It verifies nothing else.
+func envelopeOf(signature []byte, payloadType string) (*pb.Envelope, error) {
+	envelope := new(pb.Envelope)
+	if err := proto.Unmarshal(signature, envelope); err != nil {
+		return nil, err
+	} else if string(envelope.GetPayloadType()) != payloadType {
+		return nil, fmt.Errorf("its payload type is %.60q, and not %s", envelope.GetPayloadType(), payloadType)
+	}
+	return envelope, nil
+}
+
+// holderOf returns the peer whose key an envelope has.
+func holderOf(envelope *pb.Envelope) (peer.ID, error) {
 	key, err := crypto.PublicKeyFromProto(envelope.GetPublicKey())
 	if err != nil {
 		return "", err

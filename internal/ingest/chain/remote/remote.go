@@ -57,7 +57,7 @@ func (r Publisher) Advertisement(ctx context.Context, id cid.Cid) (ahead.Link, e
 	if err != nil {
 		return ahead.Link{}, err
 	}
-	return linkOf(ad, func() {}), nil
+	return r.linkOf(ad, func() {}), nil
 }
 
 // PeekLinks implements round.Shortcuts.
@@ -75,15 +75,16 @@ func (r Publisher) PeekLinks(ctx context.Context, from, until cid.Cid, limit int
 		return nil, err
 	}
 	for _, ad := range ads {
-		links = append(links, linkOf(ad, func() { r.Use(ad) }))
+		links = append(links, r.linkOf(ad, func() { r.Use(ad) }))
 	}
 	return links, nil
 }
 
 // linkOf returns a link that calls use when it is verified.
-func linkOf(ad *fetch.Advertisement, use func()) ahead.Link {
+func (r Publisher) linkOf(ad *fetch.Advertisement, use func()) ahead.Link {
 	return ahead.Link{Previous: ad.Previous, Size: len(ad.Block), Unique: ad.EnvelopeField(fetch.NonceField) != nil, Verify: func() wire.Ad {
 		use()
+		r.RestoreBorders(ad)
 		verified, err := verify(ad)
 		if err != nil {
 			return wire.Ad{CID: ad.CID, Invalid: round.Reason(err)}
