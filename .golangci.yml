@@ -11,6 +11,7 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - intrange
     - makezero
@@ -27,6 +28,10 @@ linters:
       exclude-functions:
         # A client that has gone away is nobody's error.
         - (net/http.ResponseWriter).Write
+    forbidigo:
+      forbid:
+        - pattern: ^http\.(DefaultClient|Get|Head|Post|PostForm)$
+          msg: it follows any redirect, so use a client with outside.StayOnServer
     govet:
       enable: [nilness, unusedwrite]
     nolintlint:
@@ -45,6 +50,10 @@ linters:
         - name: var-naming
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # These ask only servers that they have started themselves.
+      - linters: [forbidigo]
+        path: _test\.go$|^test/|^internal/(lab|synth)/
 
 formatters:
   enable: [gofmt, goimports]

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
@@ -131,12 +132,14 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		return nil
 	}
 	guardChange(f.cluster, catalog)
-	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, operator.Denied, true)
+	err = admin.Operator{Catalog: catalog, Wait: denialWait, Overruled: printOverruled(out)}.SetStanding(ctx, plan.Denials, operator.Denied, true)
 	if err == nil {
 		err = f.closeIfUnused(ctx, catalog, out)
 	}
 	if err == nil {
-		err = plan.Start(ctx, c)
+		var overruled []importer.Note
+		overruled, err = plan.Start(ctx, c)
+		printNotes("Check", overruled)
 	}
 	noteChange(ctx, cmd, f.cluster, catalog)
 	if err != nil {
@@ -177,6 +180,11 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	}
 	fmt.Fprintln(out, "Ask providers to announce here too. Until they do, their changes come with each poll.")
 	return nil
+}
+
+// printOverruled is for a decision that the operator has made while an import was running.
+func printOverruled(out io.Writer) func(peer.ID, string) {
+	return func(id peer.ID, why string) { fmt.Fprintf(out, "Check %s: %s\n", id, asText(why)) }
 }
 
 func (f *importFlags) printPermissions(out io.Writer, plan *importer.Plan) {

@@ -70,10 +70,14 @@ Decisions that have been made here stay, so the command can be run again.`,
 				return nil
 			}
 			guardChange(cluster, catalog)
-			o := admin.Operator{Catalog: catalog, Wait: denialWait, Reason: reasonOf(cmd)}
+			o := admin.Operator{Catalog: catalog, Wait: denialWait, Reason: reasonOf(cmd), Overruled: printOverruled(cmd.OutOrStdout())}
 			// Providers are allowed last, so that their chains find every permission in place.
 			if err = o.SetStanding(ctx, plan.Deny, operator.Denied, true); err == nil {
-				err = plan.Grant(ctx, ledger)
+				var overruled []importer.Note
+				overruled, err = plan.Grant(ctx, ledger)
+				for _, note := range overruled {
+					o.Overruled(note.Provider, note.Text)
+				}
 			}
 			if err == nil {
 				err = o.SetStanding(ctx, plan.Allow, operator.Allowed, true)

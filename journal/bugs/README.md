@@ -111,6 +111,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [first-release-reset-blocks-open](first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
 | [flood-fills-the-disk-ahead-of-others](flood-fills-the-disk-ahead-of-others.md) | A flood's first reads got other readers refused. |
 | [flood-through-front](flood-through-front.md) | One address that flooded a front got others' lookups refused. |
+| [followed-indexer-redirects-inward](followed-indexer-redirects-inward.md) | A followed indexer could redirect a worker into its own network. |
+| [follower-leaves-provider-deleted](follower-leaves-provider-deleted.md) | A provider that the followed indexer listed stayed deleted or hidden. |
 | [forced-open-erases-noted-removal](forced-open-erases-noted-removal.md) | After `catalog open --force` has left a provider out, a second reindex from the same backup can list its removed content. |
 | [forced-open-trusts-lagging-mirror](forced-open-trusts-lagging-mirror.md) | A lagging mirror let a forced opening show removed content. |
 | [foreign-blocks](foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
@@ -155,8 +157,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [import-after-backup-is-forgotten](import-after-backup-is-forgotten.md) | A reindex forgets an unfinished import that began after the backup, and opens without that content. |
 | [import-after-trial-answers-nobody](import-after-trial-answers-nobody.md) | An import left an empty index open if it had ever had a provider. |
 | [import-answers-nobody](import-answers-nobody.md) | Content that an import had not read yet looked as if nobody had it. |
+| [import-denies-by-cached-404](import-denies-by-cached-404.md) | An import denied a provider because of a 404 that a CDN had kept. |
 | [import-reads-out-of-order](import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
 | [import-ready-too-soon](import-ready-too-soon.md) | An import said that it was ready although content was missing. |
+| [import-trusts-rejected-signature](import-trusts-rejected-signature.md) | An import let a host sign because of a forgery that the other index had rejected. |
+| [import-undoes-decisions](import-undoes-decisions.md) | An import undid the operator's denials, unlistings and revocations. |
 | [inline-root-skips-dag-check](inline-root-skips-dag-check.md) | A cut CAR with an inlined root was taken for whole. |
 | [inlined-entries](inlined-entries.md) | Content hashes that were inlined in a link reached the catalog in the clear. |
 | [interrupted-restore](interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
@@ -265,6 +270,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [panic-in-a-queued-job](panic-in-a-queued-job.md) | A panic in a queued job ended the process. |
 | [parted-logs-mix](parted-logs-mix.md) | Members whose disks were rolled back to different times mixed their logs. |
 | [passed-over-applied-later](passed-over-applied-later.md) | What one chain had skipped was applied out of order, or ended another's walk. |
+| [passing-404-ends-mirror-search](passing-404-ends-mirror-search.md) | One passing 404 hid the CAR mirror's entries for an hour. |
 | [passing-error-ends-catalog](passing-error-ends-catalog.md) | Passing read errors on all members stopped the catalog for good. |
 | [passing-read-error](passing-read-error.md) | A read error that passed made a group delete its only copies. |
 | [pin-at-shard-boundary](pin-at-shard-boundary.md) | A short pin failed for the buckets that lie across two shards. |
@@ -303,6 +309,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [removal-drops-new-address](removal-drops-new-address.md) | After a skip, `--remove` silently dropped the new `--addr`. |
 | [removal-held-behind-addition](removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
 | [removal-pins-full-disks](removal-pins-full-disks.md) | Old views kept a full group's disks full. |
+| [reopening-leaves-rejected](reopening-leaves-rejected.md) | Opening an index lost the advertisements that it had rejected while closed. |
 | [repair-adopts-killed-run](repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
 | [repair-publishes-refused-run](repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
 | [repeated-allow](repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
@@ -364,9 +371,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [segment-outgrows-object](segment-outgrows-object.md) | With millions of denials, `content allow` stopped all changes. |
 | [serve-gives-up](serve-gives-up.md) | `publish --serve` ended by itself. |
 | [server-ends-sound-connections](server-ends-sound-connections.md) | An overloaded server ended sound connections under their requests. |
+| [serving-host-adds-itself](serving-host-adds-itself.md) | A host that may only serve could list itself, or change its provider's port. |
+| [serving-host-forges-removal](serving-host-forges-removal.md) | A host that may only serve could remove any context. |
 | [shared-block-stops-chain](shared-block-stops-chain.md) | One block in 40,000 contexts stopped an honest provider. |
 | [shared-work-panic-ends-process](shared-work-panic-ends-process.md) | A panic in the work that lookups share ended the process. |
 | [sick-node-stalls-move](sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
+| [silent-provider-shows-again](silent-provider-shows-again.md) | A late permission brought a silent provider back into answers. |
 | [silent-worker-empties-stock-answers](silent-worker-empties-stock-answers.md) | While one worker hung, IPNI's own reader said nobody. |
 | [skip-drops-unseen-removals](skip-drops-unseen-removals.md) | `provider skip` silently dropped earlier removals. |
 | [skip-loses-its-reason](skip-loses-its-reason.md) | Skipped entries had no reason in their status. |

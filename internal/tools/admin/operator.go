@@ -29,6 +29,8 @@ type Operator struct {
 	Wait time.Duration
 	// Reason is kept with each command.
 	Reason string
+	// Overruled, if set, makes SetStanding automatic. It hears of each peer for which an earlier decision stays.
+	Overruled func(id peer.ID, why string)
 }
 
 func (o Operator) ledger() wire.Client {
@@ -62,10 +64,14 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing opera
 	}
 	var last index.Position
 	for _, id := range ids {
-		last, err = o.ledger().Send(time.Now(), &operator.Command{Verb: operator.SetStanding, Peer: id, Standing: standing})(ctx)
-		if err != nil {
+		at, err := o.ledger().Send(time.Now(), &operator.Command{Verb: operator.SetStanding, Peer: id, Standing: standing, Automatic: o.Overruled != nil})(ctx)
+		if refusal, refused := errors.AsType[*wire.Refusal](err); refused && refusal.Cause == wire.Decided {
+			o.Overruled(id, refusal.Reason)
+			delete(all, id)
+		} else if err != nil {
 			return fmt.Errorf("%s: %w", id, err)
 		}
+		last = max(last, at)
 	}
 	if !changesAnswers {
 		return nil

@@ -67,6 +67,9 @@ func (p *Plan) AddEarlier(ctx context.Context, c wire.Client, earlier Provider, 
 		return errors.New("that is its present publisher")
 	case p.policies[earlier.Publisher].Standing == operator.Denied || p.blocked[earlier.Publisher]:
 		return errors.New("that publisher is denied here or blocked there")
+	case p.ruledOut(earlier) != "":
+		p.Doubts = append(p.Doubts, Note{earlier.ID, p.ruledOut(earlier)})
+		return nil
 	}
 	if err := locate(ctx, &earlier, list); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/chain/remote"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -70,14 +72,14 @@ func (f *Follower) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	known := map[peer.ID]bool{}
-	for _, p := range publishers {
-		known[p.ID] = true
+	known := map[peer.ID]*wire.Publisher{}
+	for i, p := range publishers {
+		known[p.ID] = &publishers[i]
 	}
 	sent, refused := map[peer.ID]fetch.Announce{}, map[peer.ID]bool{}
 	var changed []fetch.Announce
 	for _, a := range newestOf(list) {
-		if last := f.sent[a.Publisher]; known[a.Publisher] && last.Head == a.Head && slices.EqualFunc(last.Addrs, a.Addrs, multiaddr.Multiaddr.Equal) {
+		if last := f.sent[a.Publisher]; !isLost(known[a.Publisher], a) && last.Head == a.Head && slices.EqualFunc(last.Addrs, a.Addrs, multiaddr.Multiaddr.Equal) {
 			sent[a.Publisher] = last
 		} else {
 			changed = append(changed, a)
@@ -97,6 +99,8 @@ func (f *Follower) pass(ctx context.Context) error {
 			// To announce an advertisement that the chain has passed would say that its publisher has gone back. One that waits may have a new address.
 			if state := statuses[i].State; state == wire.Unknown || state == wire.Waiting && statuses[i].Provider == "" {
 				err = f.Announce(ctx, a)
+			} else if isLost(known[a.Publisher], a) {
+				err = f.announceOwnHead(ctx, a)
 			}
 			if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
 				if refused[a.Publisher], err = true, nil; !f.refused[a.Publisher] {
@@ -111,6 +115,23 @@ func (f *Follower) pass(ctx context.Context) error {
 	}
 	f.refused = refused
 	return flaw
+}
+
+// isLost reports whether this index no longer polls a chain, which is then nil, or does so in vain and lacks an address of the list.
+func isLost(chain *wire.Publisher, listed fetch.Announce) bool {
+	return chain == nil || chain.Waiting != "" && slices.ContainsFunc(remote.Texts(listed.Addrs), func(addr string) bool {
+		return !slices.Contains(slices.Concat(chain.Addrs, chain.Copies, chain.Contact.Candidates), addr)
+	})
+}
+
+// announceOwnHead announces the listed addresses with the head that the chain has here, which says nothing new of its content.
+func (f *Follower) announceOwnHead(ctx context.Context, a fetch.Announce) error {
+	chain, err := f.Ledger.Publisher(ctx, a.Publisher, true)
+	if err != nil {
+		return err
+	}
+	a.Head = cmp.Or(chain.Head, a.Head)
+	return f.Announce(ctx, a)
 }
 
 // newestOf returns an announce for each publisher of an active provider, with the advertisement that the indexer took last.

@@ -51,3 +51,37 @@ func TestAHugeListIsRefusedEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerAnnouncesAChainThatThisIndexHasLost(t *testing.T) {
+	const moved = "/dns4/moved.example/tcp/443/https"
+	for story, want := range map[string]int{"well": 0, "silent at the listed address": 0, "silent at another": 1, "forgotten": 1} {
+		catalog, ctx := ledgertest.New(t, index.Compact), t.Context()
+		worker, announces := catalog.Client(auth.Ingest), 0
+		f := Follower{Ledger: worker, Log: slog.New(slog.DiscardHandler), Source: serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `[{"AddrInfo":{"ID":%q},"Publisher":{"Addrs":[%q]},"LastAdvertisement":{"/":%q}}]`, provider.String(), moved, adNamed("first"))
+		})}
+		f.Announce = func(ctx context.Context, a fetch.Announce) error {
+			if announces++; a.Head != adNamed("last") {
+				t.Errorf("%s: the announce says that the publisher has gone back", story)
+			}
+			_, err := worker.Send(time.Now(), &wire.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: []string{a.Addrs[0].String()}, Open: true})(ctx)
+			return err
+		}
+		must(worker.Send(time.Now(), &wire.Announce{Publisher: provider, Ad: adNamed("last"), Open: true})(ctx))
+		step := wire.Advance{Publisher: provider, Open: true, From: must(worker.Publisher(ctx, provider, true)).Token, Sealing: wire.Fingerprint(catalog.Sealer())}
+		step.Ops = []wire.Op{
+			{Ad: wire.Ad{CID: adNamed("first"), Provider: provider, Signer: provider}},
+			{Ad: wire.Ad{CID: adNamed("last"), Provider: provider, Signer: provider, Previous: adNamed("first")}},
+		}
+		if step.Progress.Head, step.Forget = adNamed("last"), story == "forgotten"; story != "well" {
+			step.Progress.Waiting = "no answer"
+		}
+		if story == "silent at the listed address" {
+			step.Progress.Addrs = []string{moved}
+		}
+		must(worker.Send(time.Now(), &step)(ctx))
+		if err := errors.Join(f.pass(ctx), f.pass(ctx)); err != nil || announces != want {
+			t.Errorf("%s: %d announces, and %v", story, announces, err)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,7 +19,6 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
@@ -30,8 +30,6 @@ const (
 	listTimeout = 5 * time.Minute
 	// maxListed and maxEntrySize bound the memory for a list, which a worker reads too. An entry may have 4 MiB of extended providers.
 	maxListed, maxEntrySize = 100_000, 16 << 20
-	// maxChecks bounds the requests for single providers that are under way, and checkAttempts the tries of each.
-	maxChecks, checkAttempts = 8, 3
 )
 
 // A Provider is one entry of an indexer's list.
@@ -49,6 +47,11 @@ type Provider struct {
 	Blocked bool
 	// named is set if the operator has named the hosts of Addrs, so that they may be private.
 	named bool
+	// mayBeBlocked is set if a cache hides whether it is Blocked.
+	mayBeBlocked bool
+	// passedOver is set if the indexer has gone past advertisements that it did not take. It says at statuses what became of each.
+	passedOver bool
+	statuses   *url.URL
 }
 
 func (p Provider) followable() bool { return p.LastAd.Defined() && len(p.Addrs) > 0 }
@@ -66,6 +69,8 @@ type providerInfo struct {
 	}
 	LastAdvertisementTime string
 	Inactive              bool
+	// PassedOver is Hushdex's own too.
+	PassedOver uint64
 }
 
 // listURL returns that of the list of the indexer at base, which may already end in /providers.
@@ -105,11 +110,20 @@ func List(ctx context.Context, base *url.URL) ([]Provider, error) {
 		return nil, err
 	}
 	elsewhere := func(addr multiaddr.Multiaddr) bool { return addr[0].Value() != base.Hostname() }
+	private, statuses := isPrivate(ctx, base.Hostname()), base.JoinPath("../sync/status/ad")
 	for i, p := range providers {
-		providers[i].named = !slices.ContainsFunc(p.Addrs, elsewhere)
+		providers[i].named, providers[i].statuses = private && !slices.ContainsFunc(p.Addrs, elsewhere), statuses
 	}
 	return providers, markBlocked(ctx, base, providers)
 }
+
+// isPrivate reports whether a host has no public address. A public one needs no exception from the guard, and could use one to lead inward.
+func isPrivate(ctx context.Context, host string) bool {
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	return err == nil && !slices.ContainsFunc(ips, outside.IsPublic)
+}
+
+var client = &http.Client{CheckRedirect: outside.StayOnServer}
 
 func get(ctx context.Context, u *url.URL) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
@@ -117,60 +131,7 @@ func get(ctx context.Context, u *url.URL) (*http.Response, error) {
 		return nil, err
 	}
 	request.Header.Set("Accept", "application/json")
-	return http.DefaultClient.Do(request)
-}
-
-// markBlocked asks for each provider by itself. storetheindex lists those that its policy blocks like
-// any other, and shows the block only by a 404 there. It answers so for inactive ones too, blocked or not.
-func markBlocked(ctx context.Context, base *url.URL, providers []Provider) error {
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(maxChecks)
-	for i, p := range providers {
-		if p.Inactive {
-			continue
-		}
-		asking.Go(func() (err error) {
-			u := base.JoinPath(p.ID.String())
-			for attempt := 1; ; attempt++ {
-				// A block makes this index deny the provider, so one 404 is not enough.
-				if providers[i].Blocked, err = isBlocked(ctx, u, p.ID); err == nil && (!providers[i].Blocked || attempt > 1) {
-					return nil
-				} else if err != nil && (attempt == checkAttempts || ctx.Err() != nil) {
-					return fmt.Errorf("cannot tell whether the indexer blocks a provider: %s: %w", u.Redacted(), err)
-				}
-				time.Sleep(time.Duration(attempt) * time.Second)
-			}
-		})
-	}
-	if err := asking.Wait(); err != nil {
-		return err
-	}
-	blocked, served := func(p Provider) bool { return p.Blocked }, func(p Provider) bool { return !p.Blocked && !p.Inactive }
-	if slices.ContainsFunc(providers, blocked) && !slices.ContainsFunc(providers, served) {
-		return fmt.Errorf("%s/ID answers 404 for every provider, so the indexer blocks them all or does not show whom it blocks", base.Redacted())
-	}
-	return nil
-}
-
-func isBlocked(ctx context.Context, u *url.URL, id peer.ID) (bool, error) {
-	response, err := get(ctx, u)
-	if err != nil {
-		return false, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotFound {
-		return true, nil
-	} else if response.StatusCode != http.StatusOK {
-		return false, fmt.Errorf("status %d", response.StatusCode)
-	}
-	var info providerInfo // a proxy may answer 200 to anything
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxListSize)).Decode(&info); err != nil {
-		return false, err
-	}
-	if p, _ := info.provider(); p.ID != id {
-		return false, errors.New("the answer is not about that provider")
-	}
-	return false, nil
+	return client.Do(request)
 }
 
 var (
@@ -212,7 +173,7 @@ func decodeList(r io.Reader) (providers []Provider, bad error) {
 }
 
 func (info providerInfo) provider() (p Provider, err error) {
-	p.Inactive = info.Inactive
+	p.Inactive, p.passedOver = info.Inactive, info.PassedOver > 0
 	p.lastAdTime, _ = time.Parse(time.RFC3339, info.LastAdvertisementTime)
 	p.ID, err = decodeID("its ID", info.AddrInfo.ID, outside.Peer)
 	p.Publisher = p.ID

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/find/model"
@@ -33,7 +32,7 @@ func TestAListIsReadAsGoLibipniWritesIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	got, err := decodeList(bytes.NewReader(bytes.Replace(list, []byte("/udp/"), []byte("/from-the-future/"), 1)))
-	want := []Provider{{provider, publisher, []multiaddr.Multiaddr{addr}, ad, time.Time{}, false, false, false}, {ID: publisher, Publisher: publisher, Inactive: true}}
+	want := []Provider{{ID: provider, Publisher: publisher, Addrs: []multiaddr.Multiaddr{addr}, LastAd: ad}, {ID: publisher, Publisher: publisher, Inactive: true}}
 	if err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("got %v, %v, want %v", got, err, want)
 	}

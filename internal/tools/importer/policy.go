@@ -69,6 +69,8 @@ func (p *PolicyPlan) planStandings() {
 	}
 	for _, id := range p.withRuled(allowed.except) {
 		switch standing, there := p.policies[id].Standing, allowed.has(id); {
+		case p.policies[id].Delisted && there != allowed.all:
+			p.doubt(id, "the file names it, and it stays unlisted here; `hushdex provider allow` or `deny` ends that")
 		case standing == operator.Unlisted && allowed.all && !there:
 			p.Deny = append(p.Deny, id)
 		case standing == operator.Unlisted && !allowed.all && there:
@@ -123,5 +125,7 @@ func (p *PolicyPlan) planPublishers(provider peer.ID) {
 	}
 }
 
-// Grant gives the Grants.
-func (p *PolicyPlan) Grant(ctx context.Context, c wire.Client) error { return give(ctx, c, p.Grants) }
+// Grant gives the Grants. It returns what the operator has decided otherwise since the plan was made, which stays so.
+func (p *PolicyPlan) Grant(ctx context.Context, c wire.Client) (overruled []Note, _ error) {
+	return give(ctx, c, p.Grants)
+}

@@ -53,7 +53,7 @@ func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
 		must(admin.Send(time.Time{}, &operator.Command{Verb: operator.SetOnMissing, OnMissing: operator.MissingIsSkipped})(ctx))
 		listed := Provider{ID: provider, Publisher: provider, LastAd: adNamed("last"), Addrs: []multiaddr.Multiaddr{multiaddr.StringCast("/dns4/a.invalid/tcp/443/https")}}
 		plan := must(NewPlan(ctx, admin, []Provider{listed}, false))
-		if err := plan.Start(ctx, admin); err != nil {
+		if _, err := plan.Start(ctx, admin); err != nil {
 			t.Fatal(err)
 		}
 		advance := func(step wire.Advance) {

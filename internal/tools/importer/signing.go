@@ -2,9 +2,12 @@ package importer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +22,7 @@ import (
 )
 
 // A list shows only who serves a provider's advertisements. A publisher may sign them too only if it has signed one that the
-// other indexer took: the listed one, or one before it. If the search ends short of such a one, the ledger rejects it, and Audit says so.
+// other indexer took: the listed one, or one before it that it has not passed over. If the search ends short of such a one, the ledger rejects it, and Audit says so.
 
 const (
 	// searchDepth and searchTime bound the search of one chain, beyond its listed advertisements.
@@ -73,10 +76,9 @@ func (p *Plan) searchAgain(ctx context.Context, c wire.Client) error {
 	for _, rule := range rules {
 		for _, publisher := range slices.Concat(rule.Publishers, rule.Revoked) {
 			delete(p.unread, link{rule.Peer, publisher})
-			grants = slices.DeleteFunc(grants, func(o operator.Command) bool { return o.Peer == rule.Peer && o.Publisher == publisher })
 		}
 	}
-	if err = give(ctx, c, grants); err == nil {
+	if _, err = give(ctx, c, grants); err == nil {
 		p.endSearch()
 	}
 	return err
@@ -170,18 +172,41 @@ func signedIn(ctx context.Context, chain *fetch.Client, providers []Provider) (s
 		failed[provider.ID] = err
 	}
 	for _, provider := range providers {
-		s := steps[provider.LastAd]
-		for s.signedFor != provider.ID && s.previous.Defined() {
-			if _, known := steps[s.previous]; !known && len(steps) >= len(providers)+searchDepth {
+		var err error
+		for id, s := provider.LastAd, steps[provider.LastAd]; ; {
+			if s.signedFor == provider.ID {
+				signed[provider.ID], err = provider.wasTaken(bounded, id)
+			}
+			if _, known := steps[s.previous]; signed[provider.ID] || err != nil || !s.previous.Defined() || !known && len(steps) >= len(providers)+searchDepth {
 				break
 			}
-			if s = read(s.previous); s.err != nil && bounded.Err() == nil && !endsChain(s.err) {
-				failed[provider.ID] = s.err
+			if id, s = s.previous, read(s.previous); !endsChain(s.err) {
+				err = s.err
 			}
 		}
-		signed[provider.ID] = s.signedFor == provider.ID
+		if err != nil && bounded.Err() == nil {
+			failed[provider.ID] = err
+		}
 	}
 	return signed, failed
+}
+
+// wasTaken reports whether the other indexer has applied one of the provider's advertisements, which is not after the listed one.
+func (p Provider) wasTaken(ctx context.Context, ad cid.Cid) (bool, error) {
+	if !p.passedOver {
+		return true, nil
+	}
+	u := p.statuses.JoinPath(ad.String())
+	response, err := get(ctx, u)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	var status struct{ Indexed bool }
+	if response.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(response.Body, maxEntrySize)).Decode(&status) != nil {
+		return false, fmt.Errorf("%s does not say whether the other indexer took an advertisement: status %d", u.Redacted(), response.StatusCode)
+	}
+	return status.Indexed, nil
 }
 
 // endsChain tells a chain that is pruned or broken from a failure that may pass.

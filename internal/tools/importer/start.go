@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -52,32 +53,29 @@ type Note struct {
 
 // NewPlan leaves out whom the operator has denied, whom the other indexer blocks and, unless inactive is set, whom it hides.
 func NewPlan(ctx context.Context, c wire.Client, list []Provider, inactive bool) (*Plan, error) {
-	rules, err := c.Rules(ctx)
-	if err != nil {
+	plan := &Plan{blocked: map[peer.ID]bool{}, passed: map[peer.ID]bool{}, unread: map[link]error{}}
+	if err := plan.readPolicies(ctx, c); err != nil {
 		return nil, err
 	}
-	plan := &Plan{policies: map[peer.ID]wire.Policy{}, blocked: map[peer.ID]bool{}, passed: map[peer.ID]bool{}, unread: map[link]error{}}
-	for _, rule := range rules {
-		plan.policies[rule.Peer] = rule.Policy
-	}
+	unsure := map[peer.ID]bool{}
 	for _, p := range list {
 		plan.blocked[p.ID] = plan.blocked[p.ID] || p.Blocked
+		unsure[p.ID] = unsure[p.ID] || p.mayBeBlocked && plan.policies[p.ID].Standing != operator.Allowed
 	}
 	for _, p := range list {
 		leaveOut := func(why string) { plan.LeftOut = append(plan.LeftOut, Note{p.ID, why}) }
-		switch standing := plan.policies[p.ID].Standing; {
-		case standing == operator.Denied:
-			leaveOut("it is denied here")
-		case p.Blocked && standing == operator.Allowed:
+		switch policy := plan.policies[p.ID]; {
+		case p.Blocked && policy.Standing == operator.Allowed:
 			plan.Doubts = append(plan.Doubts, Note{p.ID, "the other indexer blocks it, and it is allowed here already; `hushdex provider deny` ends that"})
-		case p.Blocked:
+		case p.Blocked && policy.Undecided():
 			plan.Denials = append(plan.Denials, p.ID)
-		case plan.policies[p.Publisher].Standing == operator.Denied && !plan.blocked[p.Publisher]: // or an earlier run has denied it
-			leaveOut(fmt.Sprintf("its publisher %s is denied here", p.Publisher))
-		case slices.Contains(plan.policies[p.ID].Revoked, p.Publisher):
-			leaveOut(fmt.Sprintf("its publisher %s is revoked here; `hushdex provider allow-publisher` undoes that", p.Publisher))
+		case plan.ruledOut(p) != "":
+			leaveOut(plan.ruledOut(p))
 		case p.Inactive && !inactive:
 			leaveOut("the other indexer lists it as inactive; --inactive takes it too")
+		case unsure[p.ID] || unsure[p.Publisher]:
+			plan.missing = append(plan.missing, Note{p.ID, "a cache has kept an earlier 404 for it or its publisher, which hides whether the other indexer blocks that; " +
+				"import again once it has expired, or decide with `hushdex provider allow` or `deny`"})
 		case plan.blocked[p.Publisher] && plan.policies[p.Publisher].Standing != operator.Allowed:
 			plan.missing = append(plan.missing, Note{p.ID, fmt.Sprintf("the other indexer blocks its publisher %s", p.Publisher)})
 		case p.Inactive:
@@ -90,26 +88,57 @@ func NewPlan(ctx context.Context, c wire.Client, list []Provider, inactive bool)
 	return plan, nil
 }
 
+func (p *Plan) readPolicies(ctx context.Context, c wire.Client) error {
+	rules, err := c.Rules(ctx)
+	p.policies = map[peer.ID]wire.Policy{}
+	for _, rule := range rules {
+		p.policies[rule.Peer] = rule.Policy
+	}
+	return err
+}
+
+// ruledOut returns the decision here that keeps a provider, or its chain at this publisher, from being imported, or "".
+func (p *Plan) ruledOut(q Provider) string {
+	switch policy := p.policies[q.ID]; {
+	case policy.Standing == operator.Denied && !q.Blocked && !q.mayBeBlocked && !q.Inactive:
+		return "it is denied here, although the other indexer serves it; `hushdex provider allow` undoes that"
+	case policy.Standing == operator.Denied:
+		return "it is denied here"
+	case policy.Delisted:
+		return "it has been unlisted here; `hushdex provider allow` undoes that"
+	case p.policies[q.Publisher].Standing == operator.Denied && !p.blocked[q.Publisher]: // or an earlier run has denied it
+		return fmt.Sprintf("its publisher %s is denied here", q.Publisher)
+	case slices.Contains(policy.Revoked, q.Publisher):
+		return fmt.Sprintf("its publisher %s is revoked here; `hushdex provider allow-publisher` undoes that", q.Publisher)
+	}
+	return ""
+}
+
 // Start allows the providers, gives the Grants, and has the chains followed that need wait for no earlier one. It can be repeated.
-func (p *Plan) Start(ctx context.Context, c wire.Client) error {
+// It returns what the operator has decided otherwise since the plan was made, which stays so.
+func (p *Plan) Start(ctx context.Context, c wire.Client) (overruled []Note, err error) {
 	var permissions []operator.Command
 	for _, provider := range p.Providers {
 		permissions = append(permissions, operator.Command{Verb: operator.SetStanding, Peer: provider.ID, Standing: operator.Allowed})
 	}
+	// A chain may hold several providers' advertisements, and would reject those of one that is not allowed yet.
+	if _, err = give(ctx, c, p.successions()); err == nil {
+		overruled, err = give(ctx, c, append(permissions, p.Grants...))
+	}
+	if err == nil {
+		err = p.readPolicies(ctx, c)
+	}
+	if err != nil {
+		return overruled, err
+	}
+	ruledOut := func(q Provider) bool { return p.ruledOut(q) != "" }
+	p.Providers, p.Earlier = slices.DeleteFunc(p.Providers, ruledOut), slices.DeleteFunc(p.Earlier, ruledOut)
 	for _, provider := range slices.Concat(p.Earlier, p.Providers) {
 		if provider.followable() {
 			p.unfollowed = append(p.unfollowed, provider)
 		}
 	}
-	permissions = append(permissions, p.Grants...)
-	if err := give(ctx, c, p.successions()); err != nil {
-		return err
-	}
-	// A chain may hold several providers' advertisements, and would reject those of one that is not allowed yet.
-	if err := give(ctx, c, permissions); err != nil {
-		return err
-	}
-	return p.Follow(ctx, c)
+	return overruled, p.Follow(ctx, c)
 }
 
 // Follow starts the chains whose turn has come. One that came later may remove what an earlier one added, so it is read after it.
@@ -135,7 +164,7 @@ func (p *Plan) Follow(ctx context.Context, c wire.Client) error {
 			follows = append(follows, operator.Command{Verb: operator.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: remote.Texts(provider.Addrs)})
 		}
 	}
-	if err := give(ctx, c, follows); err != nil {
+	if _, err := give(ctx, c, follows); err != nil {
 		return err
 	}
 	p.unfollowed = slices.DeleteFunc(p.unfollowed, due)
@@ -151,16 +180,24 @@ func chainsOf(ctx context.Context, c wire.Client) (map[peer.ID]wire.Publisher, e
 	return chains, err
 }
 
-func give(ctx context.Context, c wire.Client, commands []operator.Command) error {
+// give is the only way in which an import gives commands. Those that change a standing or a permission are automatic,
+// so the ledger refuses each that differs from an earlier decision. It returns why it has.
+func give(ctx context.Context, c wire.Client, commands []operator.Command) (overruled []Note, _ error) {
+	notes := make([]Note, len(commands))
 	giving, ctx := errgroup.WithContext(ctx)
 	giving.SetLimit(maxCommands)
-	for _, command := range commands {
+	for i, command := range commands {
+		command.Automatic = command.Verb == operator.SetStanding || command.Verb.AllowsPublisher()
 		giving.Go(func() error {
-			if _, err := c.Send(time.Now(), &command)(ctx); err != nil {
+			_, err := c.Send(time.Now(), &command)(ctx)
+			if refusal, refused := errors.AsType[*wire.Refusal](err); refused && refusal.Cause == wire.Decided {
+				notes[i] = Note{command.Peer, refusal.Reason}
+			} else if err != nil {
 				return fmt.Errorf("%s: %w", command.Peer, err)
 			}
 			return nil
 		})
 	}
-	return giving.Wait()
+	err := giving.Wait()
+	return slices.DeleteFunc(notes, func(n Note) bool { return n == Note{} }), err
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/outside"
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -46,7 +47,7 @@ func scrape(ctx context.Context, url string) (reading, error) {
 	if err != nil {
 		return reading{}, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := (&http.Client{CheckRedirect: outside.StayOnServer}).Do(request)
 	if err != nil {
 		return reading{}, err
 	}
