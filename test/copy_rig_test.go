@@ -35,8 +35,14 @@ import (
 // startCopy runs `hushdex copy`, and does not wait for it.
 func startCopy(t *testing.T, c *local.Cluster, name, from string, flags ...string) *local.Process {
 	t.Helper()
+	return startCopyOf(t, localtest.Binary(t), c, name, from, flags...)
+}
+
+// startCopyOf is startCopy with some release's program.
+func startCopyOf(t *testing.T, program string, c *local.Cluster, name, from string, flags ...string) *local.Process {
+	t.Helper()
 	addr, dir := loopback(reservePorts(t)), filepath.Join(c.Dir, name)
-	p := c.Companion(name, "http://"+addr, append([]string{localtest.Binary(t), "copy", "--from", from, "--dir", dir, "--listen", addr, "--cache-mib", "1"}, flags...))
+	p := c.Companion(name, "http://"+addr, append([]string{program, "copy", "--from", from, "--dir", dir, "--listen", addr, "--cache-mib", "1"}, flags...))
 	p.Dir = dir
 	check(p.Start())
 	t.Cleanup(func() {

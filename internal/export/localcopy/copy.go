@@ -38,6 +38,7 @@ const (
 	following export.Task = "follow the exporter"
 	filling   export.Task = "fetch entries"
 	storing   export.Task = "keep the copy"
+	marking   export.Task = "mark the folder with its index"
 	flushing  export.Task = "save the copy"
 	merging   export.Task = "merge the copy's files"
 	dropping  export.Task = "drop damaged slots"
@@ -75,8 +76,12 @@ type Copy struct {
 	// data is nil while the store is closed, and head until the exporter has replied.
 	data atomic.Pointer[data]
 	head atomic.Pointer[head]
-	// caughtUpAt is when the copy asked for the last head that it has caught up with, or when it started.
+	// caughtUpAt is when the copy asked for the last head that lookups were shown, or when it started.
 	caughtUpAt atomic.Int64
+	// metOwnIndex is set once a head has been of the folder's index.
+	metOwnIndex atomic.Bool
+	// unopened is set while the store fails to open, and has not been given up.
+	unopened atomic.Bool
 	// unstored is the size of the parts that have come, of pieces that the store has yet to take.
 	unstored          atomic.Int64
 	troubles          export.Troubles
@@ -135,10 +140,9 @@ func (c *Copy) Run(ctx context.Context, listener net.Listener) error {
 	return tasks.Wait()
 }
 
-// Ready returns nil if the copy answers every lookup. Otherwise it says why not.
+// Ready returns nil if the copy answers lookups. Otherwise it says why not.
 func (c *Copy) Ready() error {
-	d := c.data.Load()
-	if d != nil && c.mirror.Current() && len(d.state().missing()) == 0 {
+	if c.mirror.Current() {
 		return nil
 	}
 	return fmt.Errorf("this copy is %s", c.Progress().Stage)

@@ -40,6 +40,10 @@ type data struct {
 	mirror *replica.Mirror
 	// current is the state after the last write.
 	current atomic.Pointer[state]
+	// allowed has the providers for whose entries the store needs a new base.
+	allowed atomic.Pointer[[]index.ProviderNumber]
+	// caughtUpAt is the Copy's.
+	caughtUpAt *atomic.Int64
 
 	// writing covers the rest.
 	writing   sync.Mutex
@@ -54,7 +58,7 @@ type data struct {
 	exactFrom index.Position
 	history   replication.History
 	recent    changeset.Recent
-	memos     changeset.Memos
+	memos     *changeset.Memos
 	shards    *index.Map
 	self      index.Node
 }
@@ -72,8 +76,12 @@ func (c *Copy) openData() (*data, error) {
 	if view.Release(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	d := &data{store: s, mirror: c.mirror, self: c.self, exactFrom: saved.At.Mark.Position, history: replication.History{}.With(saved.At.Mark)}
+	d := &data{
+		store: s, mirror: c.mirror, self: c.self, caughtUpAt: &c.caughtUpAt, memos: new(changeset.Memos),
+		exactFrom: saved.At.Mark.Position, history: replication.History{}.With(saved.At.Mark),
+	}
 	d.current.Store(&saved)
+	d.allowed.Store(new([]index.ProviderNumber))
 	return d, nil
 }
 
@@ -109,8 +117,8 @@ func (d *data) write(u store.Update, next state) error {
 	for i := range u.Changes {
 		d.unflushed += u.Changes[i].Size() + u.Changes[i].InlineBytes()
 	}
-	if len(u.Imports)+len(u.Drop) > 0 { // Such a write is a flush.
-		d.unflushed = 0
+	if len(u.Imports)+len(u.Drop) > 0 { // Such a write is a flush, and changes entries in a way that no memo is checked against.
+		d.unflushed, d.memos = 0, new(changeset.Memos)
 	}
 	d.current.Store(&next)
 	return nil
@@ -206,12 +214,15 @@ func (d *data) addPieces(pieces []piece) error {
 func (d *data) drop(slots index.Spans) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	next := *d.state()
+	d.mirror.Hide()
+	return d.lose(slots, *d.state())
+}
+
+// lose deletes all that a repair of some slots will fetch, so that the disk need not hold it twice. It needs d.writing.
+func (d *data) lose(slots index.Spans, next state) error {
+	slots = slots.With(requestsFor(slots, next.newestBase(d.confirmed))...)
 	next.lose(slots)
-	if err := d.write(store.Update{Drop: slots}, next); err != nil {
-		return err
-	}
-	return d.show()
+	return d.write(store.Update{Drop: slots}, next)
 }
 
 // confirm takes a head whose changes have all been stored.
@@ -222,19 +233,24 @@ func (d *data) confirm(h *head) error {
 	return d.show()
 }
 
-// show gives lookups the store, if that is at the position of a head and has been whole. It needs d.writing.
+// show gives lookups the store, if that is whole and at the position of a head. Otherwise they
+// keep the last view that was, until its time is up. It needs d.writing.
 func (d *data) show() error {
 	s := *d.state()
-	if d.confirmed == nil || d.confirmed.Last.Mark != s.At.Mark || len(s.Followed) > 0 || s.At.Mark.Position < s.Base.ReadAt.Newest() {
+	if d.confirmed == nil || d.confirmed.Last.Mark != s.At.Mark || len(s.missing()) > 0 || s.At.Mark.Position < s.Base.ReadAt.Newest() {
 		return nil
 	}
 	view := d.store.View()
-	if s.reviewWithheld(view) {
-		view.Release()
-		if err := d.write(store.Update{}, s); err != nil {
+	r := s.reviewWithheld(view)
+	view.Release()
+	if d.allowed.Store(&r.allowed); len(r.allowed) > 0 { // The store is kept, since they may be denied again before a base has them.
+		return nil
+	} else if len(r.kept) < len(s.Withheld) {
+		if s.Withheld = r.kept; len(r.lacking) > 0 {
+			return d.lose(r.lacking, s)
+		} else if err := d.write(store.Update{}, s); err != nil {
 			return err
 		}
-		view = d.store.View()
 	}
 	if d.shards == nil {
 		d.shards = &index.Map{
@@ -247,9 +263,10 @@ func (d *data) show() error {
 		records.Mark = lookup.Mark{Cluster: uint64(s.Series.Cluster), Epoch: uint64(s.At.Mark.Epoch), Position: s.At.Mark.Position}
 	}
 	d.mirror.Show(replica.MirrorState{
-		View: view, Entries: d.store.Stats().Entries, Map: d.shards, Held: s.Held, Records: records,
-		Memos: &d.memos, Recent: d.recent, Until: d.confirmed.askedAt + MaxAge,
+		View: d.store.View(), Entries: d.store.Stats().Entries, Map: d.shards, Records: records,
+		Memos: d.memos, Recent: d.recent, Until: d.confirmed.askedAt + MaxAge,
 	})
+	d.caughtUpAt.Store(int64(d.confirmed.askedAt))
 	return nil
 }
 

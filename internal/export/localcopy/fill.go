@@ -3,8 +3,10 @@ package localcopy
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,12 +32,18 @@ const (
 	storeEvery = time.Second
 )
 
-// fill fetches the slots that the store lacks: from the newest base if that is recent enough, and otherwise through the exporter from the nodes.
+// fill fetches the slots that the store lacks: at first from the newest base, and later through
+// the exporter from the nodes. It returns errStartOver once a new base is the better way.
 func (c *Copy) fill(ctx context.Context, d *data) error {
 	for rest, backoff := time.Duration(0), retryPause; pause(ctx, rest); {
 		s, h := d.state(), c.head.Load()
 		rest = rand.N(2 * fillPoll) // So a repair's first request does not show how long the store took to find the loss.
-		if len(s.missing()) == 0 || h == nil || h.Series != s.Series || s.RecordFiles < s.Base.RecordFiles || s.At.Mark.Position < s.Base.ReadAt.Newest() {
+		if h == nil || h.Series != s.Series {
+			continue
+		} else if err := checkBase(s, *d.allowed.Load(), h.Base); err != nil {
+			return err
+		}
+		if len(s.missing()) == 0 || s.RecordFiles < s.Base.RecordFiles || s.At.Mark.Position < s.Base.ReadAt.Newest() {
 			continue
 		}
 		f := filler{Copy: c, data: d, head: h}
@@ -53,6 +61,18 @@ func (c *Copy) fill(ctx context.Context, d *data) error {
 	return nil
 }
 
+// checkBase returns errStartOver if the base on offer, which may be nil, should replace a store.
+func checkBase(s *state, allowed []index.ProviderNumber, base *export.Base) error {
+	switch {
+	case base == nil || len(s.Followed) > 0:
+	case len(allowed) > 0 && !slices.ContainsFunc(allowed, func(n index.ProviderNumber) bool { return slices.Contains(base.Withholds, n) }):
+		return fmt.Errorf("%w: it lacks the entries of a provider that is allowed again", errStartOver)
+	case base.From.Mark.Position > s.Base.From.Mark.Position && tooMuchToRepair(s.missing(), base):
+		return fmt.Errorf("%w: it lacks %d slots", errStartOver, s.missing().Len())
+	}
+	return nil
+}
+
 // A filler makes one attempt.
 type filler struct {
 	*Copy
@@ -65,29 +85,19 @@ type filler struct {
 
 // plan chooses the source, and returns the spans to fetch.
 func (f *filler) plan(s *state) (pieces []index.Span, atOnce int) {
-	base := f.head.Base
-	if base != nil {
+	if base := f.head.Base; len(s.Followed) > 0 {
+		if base == nil { // A first download is too much to ask of the nodes.
+			return nil, 1
+		}
 		// The store may have dropped entries until its records were exact. Its own base was read after that, and another may not be.
 		if slots := s.completedBy(base.From.Mark.Position); len(slots) > 0 && (base.ID == s.Base.ID || base.From.Mark.Position >= s.Base.ReadAt.Newest()) {
 			return base.Pieces(slots), piecesAtOnce
 		}
-	} else if len(s.Followed) > 0 { // A first download is too much to ask of the nodes.
-		return nil, 1
 	}
 	// The store's own position would do too, but lookups can slow the store, and the request would show that.
 	f.live, f.atLeast = true, max(s.LostAt, s.Base.ReadAt.Newest())
-	missing := s.missing()
-	for _, piece := range s.Base.Pieces(missing) {
-		if part := missing.Within(index.Spans{piece}); len(part) > livePieces { // Many small requests would take longer.
-			pieces = append(pieces, index.Span{First: part[0].First, Last: part[len(part)-1].Last})
-		} else {
-			pieces = append(pieces, part...)
-		}
-		if len(pieces) >= livePieces {
-			break
-		}
-	}
-	return pieces, livePiecesAtOnce
+	pieces = requestsFor(s.missing(), s.newestBase(f.head))
+	return pieces[:min(len(pieces), livePieces)], livePiecesAtOnce
 }
 
 // run fetches and stores pieces until one fails, and returns why. Its second error is that of the store.
@@ -134,7 +144,7 @@ func (f *filler) run(ctx context.Context, spans []index.Span, atOnce int) (fetch
 // fetch imports the parts of one piece. With an error, the piece has no slots.
 func (f *filler) fetch(ctx context.Context, span index.Span) (p piece, err error) {
 	p.oldest = math.MaxUint64
-	base := cmp.Or(f.head.Base, &f.data.state().Base)
+	base := f.data.state().newestBase(f.head)
 	expected := min(base.EntryBytes/index.Slots*int64(span.Len())+base.EntryBytes%index.Slots, importSize)
 	number, last := 0, export.Part{Next: index.Cursor{Key: span.Range().First}}
 	pages := func(yield func([]byte) bool) {

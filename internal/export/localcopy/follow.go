@@ -40,8 +40,6 @@ type follower struct {
 
 	// The rest belongs to the goroutine that fetches. fetched is the store's state once the queue has been applied.
 	fetched state
-	// starting is set until the process has had a head of its own index.
-	starting bool
 	// astray is set once the store's number for its place has turned out not to be the exporter's.
 	astray bool
 	// strandedSince is when heads began to give errStranded, or 0.
@@ -54,8 +52,8 @@ type job struct {
 	write func() error
 }
 
-func newFollower(c *Copy, d *data, starting bool) *follower {
-	return &follower{Copy: c, data: d, queue: make(chan job, queueFiles), room: semaphore.NewWeighted(queueBytes), fetched: *d.state(), starting: starting}
+func newFollower(c *Copy, d *data) *follower {
+	return &follower{Copy: c, data: d, queue: make(chan job, queueFiles), room: semaphore.NewWeighted(queueBytes), fetched: *d.state()}
 }
 
 func (f *follower) push(ctx context.Context, size int, write func() error) error {
@@ -107,7 +105,7 @@ func (f *follower) fetch(ctx context.Context, h *head) error {
 			err = f.take(ctx, h)
 		}
 		h = nil
-		if errors.Is(err, errStartOver) || f.starting && errors.Is(err, errOtherIndex) {
+		if errors.Is(err, errStartOver) || f.startsAtOtherIndex(err) {
 			return err
 		}
 		f.troubles.Note(ctx, following, err)
@@ -117,10 +115,9 @@ func (f *follower) fetch(ctx context.Context, h *head) error {
 
 // take brings the store up to a head, or gives it up once no head has allowed that for a while.
 func (f *follower) take(ctx context.Context, h *head) error {
-	if err := checkIndex(f.fetched.Series.Index(), h); err != nil {
+	if err := f.checkIndex(formatIndex(f.fetched.Series.Index()), h); err != nil {
 		return err
 	}
-	f.starting = false
 	err := f.align(ctx, h)
 	if errors.Is(err, errStranded) {
 		if f.strandedSince = cmp.Or(f.strandedSince, h.askedAt); h.askedAt-f.strandedSince >= strandedWait && h.Base != nil {
@@ -195,13 +192,7 @@ func (f *follower) catchUp(ctx context.Context, h *head) error {
 	if f.fetched.At.Mark != h.Last.Mark {
 		return f.goAstray()
 	}
-	return f.push(ctx, 0, func() error {
-		err := f.data.confirm(h)
-		if err == nil {
-			f.caughtUpAt.Store(int64(h.askedAt))
-		}
-		return err
-	})
+	return f.push(ctx, 0, func() error { return f.data.confirm(h) })
 }
 
 // A changesFile is a file of records or of changes.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,9 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/export"
-	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 const (
@@ -27,33 +27,34 @@ const (
 
 var (
 	// errStartOver reports that only a new base can bring the store up to date.
-	errStartOver  = errors.New("it needs a new base")
-	errNoRoom     = errors.New("the disk is too small")
-	errOtherIndex = errors.New("the folder has a copy of another index")
-	errNoBase     = errors.New("the exporter is still writing a base")
+	errStartOver = errors.New("it needs a new base")
+	errNoRoom    = errors.New("the disk is too small")
+	errNoBase    = errors.New("the exporter is still writing a base")
 )
 
 // keep opens the store again after each failure, and replaces it when that is the only way on.
 func (c *Copy) keep(ctx context.Context) error {
-	// outdated is the index of a store that is to be replaced, which is 0 if that is not known.
-	var outdated *index.Name
+	outdated, damage := false, health.NewDamage(c.Log, c.damaged)
 	for first := true; ctx.Err() == nil; first = false {
 		var err error
-		if outdated != nil {
-			if err = c.replace(ctx, *outdated); err == nil {
-				outdated = nil
-			}
+		if outdated {
+			err = c.replace(ctx)
+			outdated = err != nil
 		}
 		if err == nil {
-			outdated, err = c.session(ctx, first)
+			var d *data
+			if d, err = c.open(damage); err == nil {
+				err = c.session(ctx, d)
+			}
 		}
 		switch {
 		case ctx.Err() != nil:
-		case first && (errors.Is(err, errNoRoom) || errors.Is(err, errOtherIndex)):
+		case first && errors.Is(err, errNoRoom) || c.startsAtOtherIndex(err):
 			return err
 		case errors.Is(err, errStartOver):
 			c.Log.Warn("downloading the index again, and refusing lookups meanwhile", "reason", err)
 			c.restarts.Inc()
+			outdated, damage = true, health.NewDamage(c.Log, c.damaged)
 		default:
 			c.troubles.Note(ctx, storing, err)
 		}
@@ -62,69 +63,59 @@ func (c *Copy) keep(ctx context.Context) error {
 	return nil
 }
 
-// replace deletes the store once the exporter has a base of the same index that fits the disk.
-func (c *Copy) replace(ctx context.Context, name index.Name) error {
-	h, err := c.awaitBase(ctx)
-	if err == nil && name != 0 {
-		err = checkIndex(name, h)
-	}
-	if err == nil {
-		err = c.checkRoom(h)
-	}
-	if err != nil {
+// replace deletes the store once the exporter has a base that can take its place.
+func (c *Copy) replace(ctx context.Context) error {
+	if _, err := c.awaitBase(ctx); err != nil {
 		return err
 	}
 	return c.discardData()
 }
 
-func checkIndex(have index.Name, h *head) error {
-	if offered := h.Series.Index(); have != offered {
-		return fmt.Errorf("%w: it is of %s, and the exporter's is %s; check the URL, or empty the folder",
-			errOtherIndex, lookup.FormatName(uint64(have)), lookup.FormatName(uint64(offered)))
+// open returns errStartOver once its failures count as damage, as a node's would.
+func (c *Copy) open(damage *health.Damage) (*data, error) {
+	d, err := c.openData()
+	if errors.As(err, new(*store.CorruptError)) && !damage.Any() {
+		damage.SuspectAll(err, c.Now())
 	}
-	return nil
+	if suspect := damage.BeginRecheck(math.MaxInt64); suspect != nil { // Each opening is a reading, whether or not one is due.
+		damage.EndRecheck(suspect, err, c.Now())
+	}
+	if damage.Fatal() != nil {
+		err = fmt.Errorf("%w: %w", errStartOver, err)
+	}
+	c.unopened.Store(err != nil && damage.Fatal() == nil)
+	return d, err
 }
 
-// session uses the store from opening to closing it. With errStartOver it returns the store's index.
-func (c *Copy) session(ctx context.Context, first bool) (outdated *index.Name, err error) {
-	d, err := c.openData()
-	if damage, is := errors.AsType[*store.CorruptError](err); is && damage.Refusal == nil {
-		return new(index.Name), fmt.Errorf("%w: %w", errStartOver, err)
-	} else if err != nil {
-		return nil, err
-	}
+// session uses an open store, and closes it.
+func (c *Copy) session(ctx context.Context, d *data) (err error) {
 	c.data.Store(d)
 	defer func() {
 		c.data.Store(nil)
-		if errors.Is(err, errStartOver) {
-			outdated = new(d.state().Series.Index())
-		}
 		err = errors.Join(err, d.close())
 	}()
 	var h *head
 	if d.state().Series.ID == "" {
-		h, err = c.awaitBase(ctx)
-		if err == nil {
-			err = c.checkRoom(h)
-		}
-		if err == nil {
+		if h, err = c.awaitBase(ctx); err == nil {
 			err = d.begin(h)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
+	// A copy must follow on a full disk too, where only a folder of an earlier release can lack its mark.
+	c.troubles.Note(ctx, marking, c.markIndex(d.state().Series.Index()))
 	c.troubles.Note(ctx, storing, nil)
 	tasks, ctx := errgroup.WithContext(ctx)
-	f := newFollower(c, d, first)
+	f := newFollower(c, d)
 	tasks.Go(func() error { return f.fetch(ctx, h) })
 	tasks.Go(func() error { return f.apply(ctx) })
 	tasks.Go(func() error { return c.fill(ctx, d) })
 	tasks.Go(func() error { return c.tend(ctx, d) })
-	return nil, tasks.Wait()
+	return tasks.Wait()
 }
 
-// awaitBase returns a head that has one.
+// awaitBase returns a head that has one, or an error if that is of another index or too large.
 func (c *Copy) awaitBase(ctx context.Context) (*head, error) {
 	for {
 		h, err := c.source.head(ctx)
@@ -132,8 +123,11 @@ func (c *Copy) awaitBase(ctx context.Context) (*head, error) {
 			err = errNoBase
 		}
 		if c.troubles.Note(ctx, following, err); err == nil {
+			if err := c.checkFolder(h); err != nil {
+				return nil, err
+			}
 			c.head.Store(h)
-			return h, nil
+			return h, c.checkRoom(h)
 		}
 		if !pause(ctx, retryPause) {
 			return nil, ctx.Err()

@@ -17,12 +17,14 @@ import (
 // A Stage is what a copy is doing.
 type Stage string
 
-// A copy answers every lookup only while it is Following.
+// A copy answers while it is Following, and for up to MaxAge after that.
 const (
 	Waiting     Stage = "waiting for the exporter"
 	Downloading Stage = "downloading the index"
 	CatchingUp  Stage = "catching up"
 	Repairing   Stage = "fetching some slots again"
+	NeedsBase   Stage = "waiting for a base with a provider that is allowed again"
+	Unopened    Stage = "unable to open its files"
 	Following   Stage = "up to date"
 )
 
@@ -36,19 +38,23 @@ type Progress struct {
 // Progress returns the present one.
 func (c *Copy) Progress() Progress {
 	d, h := c.data.Load(), c.head.Load()
-	if d == nil || h == nil || d.state().Series != h.Series {
+	if c.unopened.Load() {
+		return Progress{Stage: Unopened}
+	} else if d == nil || h == nil || d.state().Series != h.Series {
 		return Progress{Stage: Waiting}
 	}
 	s := d.state()
 	p := Progress{Stage: Waiting, Total: max(downloadSize(&s.Base, h.Last), 0), Left: max(h.Last.Bytes-s.At.Bytes, 0)}
 	p.Left += s.Base.RecordBytes * int64(s.Base.RecordFiles-s.RecordFiles) / int64(max(s.Base.RecordFiles, 1))
 	p.Left += max(int64(float64(s.Base.EntryBytes)*float64(s.missing().Len())/index.Slots)-c.unstored.Load(), 0)
-	switch current := c.mirror.Current(); {
+	switch {
 	case len(s.Followed) > 0:
 		p.Stage = Downloading
-	case current && len(s.missing()) > 0:
+	case len(*d.allowed.Load()) > 0:
+		p.Stage = NeedsBase
+	case len(s.missing()) > 0:
 		p.Stage = Repairing
-	case current:
+	case c.mirror.Current():
 		p.Stage = Following
 	case s.At.Number < h.Last.Number:
 		p.Stage = CatchingUp

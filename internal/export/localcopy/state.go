@@ -10,7 +10,13 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 )
 
-const stateVersion = 1
+const (
+	stateVersion = 1
+	// No cache can serve a repair, and all copies share the exporter's few turns for them. So a base
+	// is taken in place of one that has over a repairShare-th of the slots, and over repairBytes. See journal/copy-repairs.md.
+	repairShare = 16
+	repairBytes = spareRoom
+)
 
 var allSlots = index.Spans{index.Everything}
 
@@ -67,6 +73,31 @@ func (s *state) lose(slots index.Spans) {
 	s.Held, s.Followed, s.LostAt = s.Held.Without(slots), s.Followed.Without(slots), s.At.Mark.Position
 }
 
+// newestBase returns the best guide to the index's size. The head may be nil.
+func (s *state) newestBase(h *head) *export.Base {
+	if h == nil || h.Base == nil {
+		return &s.Base
+	}
+	return h.Base
+}
+
+// requestsFor returns the spans in which to fetch some slots from the nodes.
+func requestsFor(slots index.Spans, newest *export.Base) (spans []index.Span) {
+	for _, piece := range newest.Pieces(slots) {
+		if part := slots.Within(index.Spans{piece}); len(part) > livePieces { // Many small requests would take longer.
+			spans = append(spans, index.Span{First: part[0].First, Last: part[len(part)-1].Last})
+		} else {
+			spans = append(spans, part...)
+		}
+	}
+	return spans
+}
+
+// tooMuchToRepair reports whether some slots are better had from a base than from the nodes.
+func tooMuchToRepair(slots index.Spans, newest *export.Base) bool {
+	return slots.Len() > index.Slots/repairShare && newest.EntryBytes/index.Slots*int64(slots.Len()) > repairBytes
+}
+
 // withhold adds to Withheld, which has one item for each cause.
 func (s *state) withhold(more []export.Withheld) {
 	if len(more) == 0 {
@@ -86,22 +117,31 @@ func (s *state) withhold(more []export.Withheld) {
 	}
 }
 
-// reviewWithheld loses the slots whose takedown has ended in a view, and reports whether it has changed anything.
-func (s *state) reviewWithheld(view store.View) bool {
-	var lost []index.Span
-	kept := slices.DeleteFunc(slices.Clone(s.Withheld), func(w export.Withheld) bool {
-		provider, exists := view.Provider(w.Provider)
-		ended := w.Provider != 0 && exists && !provider.Hidden || w.Denial != 0 && !view.Describe([]store.Match{{Generation: w.Denial}}, nil)
-		if ended {
-			lost = append(lost, w.Slots...)
+// A review is what a store's records say of the entries that were withheld from it.
+type review struct {
+	// kept is the takedowns that still hold, and lacking the slots that lack entries since theirs has ended.
+	kept    []export.Withheld
+	lacking index.Spans
+	// allowed is the providers whose denial has ended, if they have entries in more than repairShare of the slots.
+	allowed []index.ProviderNumber
+}
+
+func (s *state) reviewWithheld(view store.View) (r review) {
+	var ofProviders, ofContent []index.Span
+	for _, w := range s.Withheld {
+		switch provider, exists := view.Provider(w.Provider); {
+		case w.Provider != 0 && !exists: // The entries of a provider that is removed never return.
+		case w.Provider != 0 && !provider.Hidden:
+			r.allowed, ofProviders = append(r.allowed, w.Provider), append(ofProviders, w.Slots...)
+		case w.Denial != 0 && !view.Describe([]store.Match{{Generation: w.Denial}}, nil):
+			ofContent = append(ofContent, w.Slots...)
+		default:
+			r.kept = append(r.kept, w)
 		}
-		return ended || w.Provider != 0 && !exists // The entries of a provider that is removed never return.
-	})
-	if len(kept) == len(s.Withheld) {
-		return false
 	}
-	if s.Withheld = kept; len(lost) > 0 {
-		s.lose(index.Spans{}.With(lost...))
+	if r.lacking = r.lacking.With(ofProviders...); r.lacking.Len() <= index.Slots/repairShare {
+		r.allowed = nil
 	}
-	return true
+	r.lacking = r.lacking.With(ofContent...)
+	return r
 }

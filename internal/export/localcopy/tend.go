@@ -90,7 +90,7 @@ func (c *Copy) merger(ctx context.Context, d *data) func() (time.Duration, error
 	}
 }
 
-// judge reads suspect files again, as a node does. It drops the slots that are lost, and returns errStartOver if records are.
+// judge reads suspect files again, as a node does. It drops the slots that are lost, and returns errStartOver if records are, or too many slots.
 func (c *Copy) judge(ctx context.Context, d *data, suspects <-chan error) error {
 	damage := health.NewDamage(c.Log, c.damaged)
 	for ctx.Err() == nil {
@@ -106,7 +106,9 @@ func (c *Copy) judge(ctx context.Context, d *data, suspects <-chan error) error 
 		if err := damage.Fatal(); err != nil {
 			return fmt.Errorf("%w: %w", errStartOver, err)
 		}
-		if lost := damage.Lost(); len(lost) > 0 {
+		if lost := damage.Lost(); tooMuchToRepair(lost, d.state().newestBase(c.head.Load())) {
+			return fmt.Errorf("%w: %d slots are damaged", errStartOver, lost.Len())
+		} else if len(lost) > 0 {
 			err := d.drop(lost)
 			if c.troubles.Note(ctx, dropping, err); err == nil {
 				c.Log.Warn("dropped damaged slots, to fetch them again", "slots", lost.Len())

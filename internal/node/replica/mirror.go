@@ -31,11 +31,10 @@ type MirrorState struct {
 	// View passes to the mirror.
 	View    store.View
 	Entries int64
-	// Map gives every slot to one node, and Held is those that the store has whole.
+	// Map gives every slot to one node. The store must have them all, since one reader's lookup can need several.
 	Map     *index.Map
-	Held    index.Spans
 	Records disk.RecordsVersion
-	// Memos and Recent last as long as the store.
+	// Memos must be replaced once the store has got entries other than by the changes in Recent.
 	Memos  *changeset.Memos
 	Recent changeset.Recent
 	// Until is when lookups must stop using it.
@@ -53,8 +52,8 @@ func NewMirror(now func() time.Duration) *Mirror {
 // Show replaces the state that lookups see. It may wait for the disk.
 func (m *Mirror) Show(s MirrorState) {
 	all, at := index.Spans{index.Everything}, s.View.State().Position
-	assignment := manifest.Assignment{Map: s.Map, Held: s.Held, Owned: all, Wanted: all}
-	if old := m.lookups.snapshot(); old.View == nil || old.Bound != at || old.Held.Len() != s.Held.Len() {
+	assignment := manifest.Assignment{Map: s.Map, Held: all, Owned: all, Wanted: all}
+	if old := m.lookups.snapshot(); old.View == nil || old.Bound != at {
 		m.lookups.estimator.Update(s.View, s.Entries, assignment)
 	}
 	m.shards.Store(&mirrorMap{s.Map, s.Records.Cluster})
