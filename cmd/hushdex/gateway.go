@@ -21,6 +21,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/gateway"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // maxDefaultRecordsMiB has room for 60 million contexts.
@@ -113,6 +114,7 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	keyed := f.index.options.Token != "" && len(f.index.options.Relays) == 0
 	own, err := f.openOwnCopy(cmd.Context(), g.Audience)
 	if err != nil {
 		return err
@@ -152,6 +154,8 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	cmd.PrintErrf("Listening on http://%s\n", listener.Addr())
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		cmd.PrintErrln("Requests from other machines carry their CIDs over the network in the clear.")
+	} else if keyed {
+		g.OwnHost = web.HostOf("//" + f.listen)
 	}
 	if g.Fallback != nil {
 		cmd.PrintErrln("The fallback gets every CID that the index lacks, and every peer ID and IPNS name, in the clear.")

@@ -72,7 +72,8 @@ const (
 )
 
 func admitOne(a *Account, network *admission.Reader, now time.Time) grade {
-	switch over, first := a.Admit(1, true, network, now); {
+	a.Count(1)
+	switch over, first := a.Admit(1, Size{}, network, now); {
 	case over > 0:
 		return overCap
 	case first:
@@ -177,7 +178,7 @@ func TestALargeRequestLeavesNoDebtOnASharedCap(t *testing.T) {
 	flood, light := new(admission.Reader), new(admission.Reader)
 	for ms := range 5000 {
 		now = now.Add(time.Millisecond)
-		if keyless.Admit(1024, true, flood, now); ms%200 == 0 && admitOne(keyless, light, now) == overCap {
+		if keyless.Admit(1024, Size{}, flood, now); ms%200 == 0 && admitOne(keyless, light, now) == overCap {
 			t.Fatalf("a reader of 5 a second is refused after %d ms", ms)
 		}
 	}
@@ -197,7 +198,7 @@ func TestAReaderWithinItsLimitsMayTurnToAnotherServer(t *testing.T) {
 			}
 			report(900)
 			for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
-				if over, assured := account.Admit(9, true, nil, time.Now()); over > 0 || !assured {
+				if over, assured := account.Admit(9, Size{}, nil, time.Now()); over > 0 || !assured {
 					t.Fatalf("with a leader %v, after %v, %d are refused, and assured is %v", hearsLeader, time.Since(began), over, assured)
 				}
 				switch since := time.Since(began); {

@@ -17,6 +17,8 @@ const (
 	maxConnections = 256
 	// Each second, a key with a floor has so much time of a core for handshakes and other work that is no lookup, and upkeepPerLookup for each lookup of its floor.
 	upkeepAtLeast, upkeepPerLookup = 10 * time.Millisecond, 10 * time.Microsecond
+	// openingsPastCap is how many requests a second a relay may have opened past its cap. Each of its gateways asks for records once a second.
+	openingsPastCap = 1000
 )
 
 // An Account is one key in one server, or all readers without one. It is safe for concurrent use.
@@ -32,8 +34,10 @@ type Account struct {
 
 	lookups, overCap, refused atomic.Uint64
 
-	mu                             sync.Mutex
-	floorTokens, capTokens, upkeep bucket
+	mu                                       sync.Mutex
+	floorTokens, capTokens, upkeep, openings bucket
+	// extra is what wide lookups have asked of the cap since the last measure. It counts in the rate, by which servers share that.
+	extra uint64
 	// rate is how many lookups this server is asked a second, as of when it had counted so many.
 	// total is the same for the whole cluster, as last heard, and others its part at other servers.
 	rate, total, others float64
@@ -58,10 +62,20 @@ func (a *Account) HasFloor() bool { return a.floor.Load() > 0 }
 // Reader returns whose share its assured lookups come out of.
 func (a *Account) Reader() *admission.Reader { return &a.share.Others }
 
-// Admit counts some lookups from a network. It returns how many of them are past the cap, and must be refused,
-// and whether the others are within the floor, and go first. Only those of the usual size can be.
-func (a *Account) Admit(lookups int, usualSize bool, network *admission.Reader, now time.Time) (overCap int, assured bool) {
-	a.lookups.Add(uint64(lookups))
+// A Size is how much a lookup asks for. The zero value is the usual one.
+type Size struct {
+	// Wide is set for one that is never within a floor.
+	Wide bool
+	// Extra is how many more lookups it takes of a cap.
+	Extra int
+}
+
+// Count adds lookups to the operator's list, and to the rate by which servers share the limits.
+func (a *Account) Count(lookups int) { a.lookups.Add(uint64(lookups)) }
+
+// Admit takes some lookups from a network. It returns how many of them are past the cap, and must be refused,
+// and whether the others are within the floor, and go first. Count must follow, or Refund for what turns out to be no lookup.
+func (a *Account) Admit(lookups int, size Size, network *admission.Reader, now time.Time) (overCap int, assured bool) {
 	n, floor, ceiling := float64(lookups), float64(a.floor.Load()), float64(a.ceiling.Load())
 	if floor == 0 && ceiling == 0 {
 		return 0, false
@@ -69,13 +83,47 @@ func (a *Account) Admit(lookups int, usualSize bool, network *admission.Reader, 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if ceiling > 0 {
-		n = a.withinCap(n, ceiling, network, now)
+		a.extra += uint64(lookups * size.Extra)
+		n = a.withinCap(n, float64(1+size.Extra), ceiling, network, now)
 	}
-	if floor *= floorMargin; floor > 0 && n > 0 && usualSize {
+	if floor *= floorMargin; floor > 0 && n > 0 && !size.Wide {
 		a.floorTokens.fillPart(a.part(floor), floor, now)
 		assured = a.floorTokens.take(n)
 	}
 	return lookups - int(n), assured
+}
+
+// AdmitExtra reports whether a lookup that was admitted as a usual one is within the cap at its true size.
+func (a *Account) AdmitExtra(size Size, network *admission.Reader, now time.Time) bool {
+	ceiling := float64(a.ceiling.Load())
+	if ceiling == 0 {
+		return true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.extra += uint64(size.Extra)
+	return a.withinCap(1, float64(size.Extra), ceiling, network, now) > 0
+}
+
+// MayOpenPastCap reports whether an encapsulated request that is past the cap may still be opened, since it may be no lookup.
+func (a *Account) MayOpenPastCap(now time.Time) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.openings.fill(openingsPastCap, openingsPastCap, now)
+	return a.openings.take(1)
+}
+
+// Refund undoes Admit for one request that has turned out to be no lookup. If it went first, its cost counts as upkeep, while that lasts.
+func (a *Account) Refund(overCap, assured bool, cost time.Duration, now time.Time) {
+	assured = assured && a.Draw(cost, now) != nil
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !overCap && a.ceiling.Load() > 0 {
+		a.capTokens.tokens++
+	}
+	if assured {
+		a.floorTokens.tokens++
+	}
 }
 
 // part returns how much of a limit for the whole cluster this server may use, and needs mu. That is all of it while the
@@ -91,22 +139,24 @@ func (a *Account) part(limit float64) float64 {
 }
 
 // withinCap takes tokens for as many of n lookups as it can, and needs mu. It leaves no debt, which would shut out those who ask next.
+// So each takes at most half a second's tokens, or it could never have enough.
 //
 // Strangers share the cap of the readers without a key, so an address must leave half as many tokens as it has
 // taken in this second. One that floods then leaves some for all that ask less.
-func (a *Account) withinCap(n, ceiling float64, network *admission.Reader, now time.Time) float64 {
+func (a *Account) withinCap(n, each, ceiling float64, network *admission.Reader, now time.Time) float64 {
 	part := a.part(ceiling)
+	each = max(min(each, part/2), 1)
 	if a.id != 0 {
 		a.capTokens.fillPart(part, ceiling, now)
-		return a.capTokens.spend(n, a.capTokens.tokens)
+		return a.capTokens.spend(n, each, a.capTokens.tokens)
 	}
 	a.capTokens.fill(part, part, now)
 	if now.Sub(a.drawnSince) > time.Second {
 		clear(a.drawn)
 		a.drawnSince = now
 	}
-	if n = a.capTokens.spend(n, (2*a.capTokens.tokens-a.drawn[network])/3); n > 0 {
-		a.drawn[network] += n
+	if n = a.capTokens.spend(n, each, (2*a.capTokens.tokens-a.drawn[network])/3); n > 0 {
+		a.drawn[network] += n * each
 	}
 	return n
 }
@@ -157,7 +207,7 @@ func (a *Account) measure(elapsed time.Duration) (answered uint64) {
 	lookups := a.lookups.Load()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.rate, a.counted = (a.rate+float64(lookups-a.counted)/elapsed.Seconds())/2, lookups
+	a.rate, a.counted, a.extra = (a.rate+float64(lookups-a.counted+a.extra)/elapsed.Seconds())/2, lookups, 0
 	return lookups - refused
 }
 

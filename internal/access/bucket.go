@@ -45,10 +45,10 @@ func (b *bucket) fillPart(part, limit float64, now time.Time) {
 	}
 }
 
-// spend takes up to n whole tokens, and returns how many. A fraction that is available counts as one, or a low rate would never give any.
-func (b *bucket) spend(n, available float64) float64 {
-	n = min(n, math.Ceil(max(available, 0)))
-	b.tokens -= n
+// spend takes each tokens up to n times, and returns how many times. A fraction that is available counts as one token, or a low rate would never give any.
+func (b *bucket) spend(n, each, available float64) float64 {
+	n = min(n, math.Floor(math.Ceil(max(available, 0))/each))
+	b.tokens -= n * each
 	return n
 }
 

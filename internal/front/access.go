@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -17,6 +18,7 @@ var (
 	unauthorizedHead = newHead(http.StatusUnauthorized, web.TextType, "WWW-Authenticate", access.Challenge)
 	noKey            = response{unauthorizedHead, []byte("This index answers only readers with a key. Send its token as `Authorization: Bearer`.\n")}
 	unknownKey       = response{unauthorizedHead, []byte("This index does not know that key. It may have been revoked.\n")}
+	notForPages      = failure(http.StatusForbidden, "This copy has a reader's key, so it answers only web pages of its own machine, and only as localhost, an IP address or its --url.")
 )
 
 // letIn finds out whose request it is, or answers it and returns false. The account is nil for one that is not counted.
@@ -24,6 +26,10 @@ var (
 // The list of readers comes with the shard map, which may be old until the server has been ready, so it takes no request before then.
 // Only in a cluster that had no list does it pass lookups on, which nodes refuse if one has since taken access away.
 func (s *Server) letIn(r *web.Request) (_ *access.Account, ok bool) {
+	if s.ownHost != "" && r.FromElsewhere(s.ownHost) {
+		reject(r, notForPages)
+		return nil, false
+	}
 	authorization := r.Header("authorization")
 	public := r.Method == http.MethodOptions || r.Method == http.MethodGet && r.Path == ohttp.GatewayPath && authorization == ""
 	if public || s.isCopy || r.Conn.Peer() {
@@ -53,6 +59,16 @@ func (s *Server) letIn(r *web.Request) (_ *access.Account, ok bool) {
 	return nil, false
 }
 
+// lapsed reports whether an account, which may be nil, has ended since it let a request in. It must be asked after the answer has been read.
+// Whatever allowed that reading, be it this server's lease or a node's check of its map, then covers the list too.
+func (s *Server) lapsed(account *access.Account) bool {
+	if account == nil {
+		return false
+	}
+	s.place()
+	return account.Ended()
+}
+
 // knowsReaders reports whether the server has been ready since it started, and so has had the list that was then in force.
 func (s *Server) knowsReaders() bool {
 	if !s.wasReady.Load() && s.replica.Ready() == nil && s.place() != nil { // in this order, or the map could be from before
@@ -70,20 +86,26 @@ func (s *Server) noteReady(at time.Time) {
 	s.readyAt = at
 }
 
-// grade counts some lookups toward their account, which may be nil, and moves them to its share if they are within its floor.
+// grade charges some lookups to their account, which may be nil, and moves them to its share if they are within its floor.
 // It returns how many are past its cap.
-func grade(account *access.Account, t *admission.Ticket, lookups int, usualSize bool) int {
+func grade(account *access.Account, t *admission.Ticket, lookups int, size access.Size) int {
 	if account == nil {
 		return 0
 	}
-	overCap, assured := account.Admit(lookups, usualSize, t.Reader.Parent, t.Arrived)
+	overCap, assured := account.Admit(lookups, size, t.Reader.Parent, t.Arrived)
 	if assured {
 		t.Reader, t.Spare, t.Patient = account.Reader(), false, t.Patient && !t.Spare
 	}
 	return overCap
 }
 
-// entriesPerLookup is what one lookup of a floor pays for: twice the most keys that a default prefix is meant for.
+// sizeOf returns that of a lookup with a prefix of so many bits.
+func (s *Server) sizeOf(bits uint8) access.Size {
+	keys := s.keys()
+	return access.Size{Wide: forward.Wide(bits, keys), Extra: max(int(min(keys>>bits, lookup.MaxCandidates))/entriesPerLookup-1, 0)}
+}
+
+// entriesPerLookup is what one lookup of a floor or a cap pays for: twice the most keys that a default prefix is meant for.
 const entriesPerLookup = 64
 
 // surcharge makes a large answer take more of its reader's floor, which would otherwise put up to 60 times its worth of work before all others.
@@ -95,11 +117,11 @@ func (x *exchange) surcharge(r *result) {
 	}
 }
 
-// outdated reports whether the exchange was let in by a shard map from before somebody lost access.
-func (x *exchange) outdated(now time.Time) bool {
-	if x.conn.Peer() {
-		return x.server.accounts.Outdated(x.mapVersion, now)
+// lapsed reports whether the reader may have lost access. Of a peer's readers, only the map that let them in is known.
+func (x *exchange) lapsed(now time.Time) bool {
+	if !x.conn.Peer() {
+		return x.server.lapsed(x.account)
 	}
 	x.server.place()
-	return x.server.accounts.Outdated(x.place.Version, now)
+	return x.server.accounts.Outdated(x.mapVersion, now)
 }

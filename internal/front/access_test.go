@@ -155,8 +155,77 @@ func TestLargeAnswersTakeMoreOfAFloor(t *testing.T) {
 			if !c.nodes[0].answers(token, slices.Repeat([]lookup.Query{q}, 50)...) {
 				t.Fatalf("%s: no answer", name)
 			}
-			if _, assured := account.Admit(1, true, nil, time.Now()); assured != (name == "usual") {
+			if _, assured := account.Admit(1, access.Size{}, nil, time.Now()); assured != (name == "usual") {
 				t.Errorf("%s: after 50 lookups, the next is within a floor of 60: %v", name, assured)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestNoAnswerLeavesForAKeyThatWasRevokedWhileItWasRead(t *testing.T) {
+	for _, asked := range []int{0, 3} { // an owner, and a node that passes the lookup on
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, index.Compact)
+			token, _ := keyed(c, 0, 0)
+			for _, n := range c.nodes {
+				n.beforeFind.Store(new(func(index.Range) { c.nodes[asked].oldMap.Store(c.shards) }))
+			}
+			if c.nodes[asked].answers(token, low) {
+				t.Errorf("node %d answers", asked)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestRetriesOfMetadataKeepTheirAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		token, _ := keyed(c, 0, 10)
+		n, ask := c.nodes[0], samples["GET "+metadataPath][0].answered
+		var readers sync.WaitGroup
+		began := time.Now()
+		for range 65 {
+			readers.Go(func() {
+				if !ask(n, n.url, token) {
+					t.Error("a request was refused, which its reader takes for a removal")
+				}
+			})
+		}
+		if readers.Wait(); time.Since(began) < 4*time.Second {
+			t.Errorf("65 lookups under a cap of 10 took %v", time.Since(began))
+		}
+
+		refuse := func(refusing bool) {
+			for _, n := range c.nodes {
+				n.noLease.Store(refusing)
+			}
+		}
+		refuse(true)
+		time.AfterFunc(10*time.Second, func() { setReaders(c.nodes, index.Readers{}); refuse(false) })
+		if ask(n, n.url, token) {
+			t.Error("a key that was revoked while its request waited gets an answer")
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestWideLookupsTakeMoreOfACap(t *testing.T) {
+	wide := lookup.AppendRequest(nil, []lookup.Query{{Key: index.Key{1}, Bits: 7}}) // 234 keys, and so 3 lookups
+	for _, s := range []sample{plainSample("POST", lookup.LookupPath, wide, 1), encapsulatedSample(lookup.LookupPath, wide, 1)} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, index.Compact)
+			c.fill(30_000)
+			token, _ := keyed(c, 0, 20)
+			answered := 0
+			for range 30 {
+				if s.answered(c.nodes[0], c.nodes[0].url, token) {
+					answered++
+				}
+			}
+			if answered != 10 {
+				t.Errorf("30 tokens have paid for %d wide lookups", answered)
 			}
 			time.Sleep(time.Minute)
 		})

@@ -75,6 +75,8 @@ type testNode struct {
 	noMap, noLease, inDoubt, cutOff, noEstimate, notReady, noWorker, hearsOfDown atomic.Bool
 	// oldMap, if set, is the map that it has.
 	oldMap atomic.Pointer[index.Map]
+	// keyedCopy makes this a local copy that has a reader's key.
+	keyedCopy bool
 	// fronts makes this a front.
 	fronts []index.Node
 	// messages counts what it has written on the mesh.
@@ -157,6 +159,7 @@ func (c *testCluster) start(n *testNode, secure bool) *testNode {
 	}
 	n.Server = New(Config{
 		Name: fmt.Sprint(len(c.nodes)), Replica: own, Local: serve.New(local, queue, metrics), Queue: queue, Dial: n.dialMesh, TLS: c.secure, Metrics: metrics, Log: log,
+		Copy: n.keyedCopy, Keyed: n.keyedCopy,
 	})
 	config := n.Web()
 	config.Metrics = metrics

@@ -123,7 +123,10 @@ func (x *exchange) prepare() *admission.Job {
 		x.server.prefixes.note(bits, x.encapsulated, x.server.keys(), x.Arrived)
 	}
 	if x.account != nil && !x.encapsulated { // An encapsulated request was graded before it was opened.
-		x.overCap = grade(x.account, &x.Ticket, len(x.Queries), !forward.Wide(bits, x.server.keys()))
+		x.overCap = grade(x.account, &x.Ticket, len(x.Queries), x.server.sizeOf(bits))
+	}
+	if x.account != nil {
+		x.account.Count(len(x.Queries))
 	}
 	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
 	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost, Lone: x.lone()}
@@ -160,7 +163,7 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 	case left <= x.overCap:
 		x.refuseRest(p, refused(lookup.Overloaded, overCap))
 		return 0
-	case x.outdated(p.Now):
+	case x.lapsed(p.Now):
 		x.refuseRest(p, refused(lookup.Unavailable, outdatedReaders))
 		return 0
 	}
@@ -288,6 +291,9 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 	}
 	if r.Status == lookup.OK && x.conn.Closed() {
 		r.Status = lookup.Unavailable
+	}
+	if r.Status == lookup.OK && x.lapsed(p.Now) {
+		r.Status, r.cause = lookup.Unavailable, outdatedReaders
 	}
 	if r.Status == lookup.OK {
 		err := x.out.add(p, sc, x, *r)

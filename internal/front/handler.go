@@ -92,32 +92,71 @@ func (s *Server) Web() web.Config {
 	return web.Config{Handler: s.handle, Queue: s.queue, MaxBody: lookup.MaxRequestSize, Fields: commonFields}
 }
 
+// An endpoint is a kind of request that the find URL answers. A path that ends in a slash stands for all under it.
+// What serve sends from the index must pass Server.lapsed, after it has been read.
+type endpoint struct {
+	method, path string
+	serve        func(*Server, *web.Request, *access.Account)
+}
+
+// endpoints has the most usual first.
+var endpoints = []endpoint{
+	{http.MethodPost, lookup.LookupPath, (*Server).native},
+	{http.MethodPost, ohttp.GatewayPath, (*Server).encapsulated},
+	{http.MethodGet, encryptedPath, (*Server).stock},
+	{http.MethodGet, metadataPath, (*Server).stock},
+	{http.MethodPost, records.Path, (*Server).records},
+	{http.MethodPost, records.ProvidersPath, (*Server).providerRecords},
+	{http.MethodPost, records.SignedPath, (*Server).signedRecords},
+	{http.MethodGet, lookup.StreamPath, (*Server).openStream},
+	{http.MethodGet, lookup.LayoutPath, describing((*Server).layout)},
+	{http.MethodGet, ohttp.GatewayPath, describing((*Server).key)},
+}
+
+func (e *endpoint) takes(r *web.Request) bool {
+	return (r.Method == e.method || r.Method == http.MethodHead && e.method == http.MethodGet) &&
+		(r.Path == e.path || strings.HasSuffix(e.path, "/") && strings.HasPrefix(r.Path, e.path))
+}
+
 func (s *Server) handle(r *web.Request) {
-	account, ok := s.letIn(r)
-	if !ok {
-		return
+	if account, ok := s.letIn(r); ok {
+		s.dispatch(r, account)
 	}
-	post, get := r.Method == http.MethodPost, r.Method == http.MethodGet || r.Method == http.MethodHead
-	switch path := r.Path; {
-	case post && path == lookup.LookupPath:
-		s.native(r, account)
-	case post && path == ohttp.GatewayPath:
-		s.encapsulated(r, account)
-	case post && path == records.Path:
-		s.records(r)
-	case post && path == records.ProvidersPath:
-		s.providerRecords(r)
-	case post && path == records.SignedPath:
-		s.signedRecords(r)
-	case get && (strings.HasPrefix(path, encryptedPath) || strings.HasPrefix(path, metadataPath)):
-		s.stock(r, account)
-	case !r.Turn(s.costOf(path)):
-	case path == lookup.StreamPath && streamserver.Wanted(r):
+}
+
+func (s *Server) dispatch(r *web.Request, account *access.Account) {
+	for i := range endpoints {
+		if e := &endpoints[i]; e.takes(r) {
+			e.serve(s, r, account)
+			return
+		}
+	}
+	reject(r, unserved(r))
+}
+
+func (s *Server) openStream(r *web.Request, account *access.Account) {
+	switch {
+	case !r.Turn(web.RequestCost):
+	case streamserver.Wanted(r):
 		s.encapsulatedStream(r, account)
-	case r.Method == http.MethodGet && path == lookup.StreamPath:
+	case r.Method == http.MethodGet:
 		s.stream(r, account)
 	default:
-		s.describe(r, get).send(r.Response)
+		unserved(r).send(r.Response)
+	}
+}
+
+// describing serves a request that holds no lookup.
+func describing(describe func(*Server) response) func(*Server, *web.Request, *access.Account) {
+	return func(s *Server, r *web.Request, account *access.Account) {
+		if !r.Turn(s.costOf(r.Path)) {
+			return
+		}
+		answer := describe(s)
+		if s.lapsed(account) {
+			answer = refusals[lookup.Unavailable]
+		}
+		answer.send(r.Response)
 	}
 }
 
@@ -129,21 +168,18 @@ func (s *Server) costOf(path string) time.Duration {
 	return web.RequestCost
 }
 
-// describe answers the requests that hold no lookup.
-func (s *Server) describe(r *web.Request, get bool) response {
+// unserved answers a request that no endpoint takes. It must say nothing of the index.
+func unserved(r *web.Request) response {
+	get := r.Method == http.MethodGet || r.Method == http.MethodHead
 	switch path := r.Path; {
 	case r.Method == http.MethodOptions:
 		return preflight
-	case path == ohttp.GatewayPath && get:
-		return s.key()
 	case path == ohttp.GatewayPath:
 		return failure(http.StatusMethodNotAllowed, "POST a sealed request, or GET the key.")
 	case strings.HasPrefix(path, "/multihash"), strings.HasPrefix(path, "/cid/"), strings.HasPrefix(path, "/routing/v1/providers/"):
 		return failure(http.StatusBadRequest, plaintextRefusal)
 	case path == lookup.LookupPath || path == records.Path || !get:
 		return failure(http.StatusMethodNotAllowed, "This is a find URL: use POST for "+lookup.LookupPath+" and "+records.Path+", and GET for all else. Announces go to an ingest URL.")
-	case path == lookup.LayoutPath:
-		return s.layout()
 	case strings.HasPrefix(path, "/providers"):
 		return failure(http.StatusBadRequest, "Providers are listed at an ingest URL, not at a find URL.")
 	}

@@ -34,12 +34,15 @@ func (s *Server) shareFor(request []byte, relay *admission.Reader) *admission.Re
 
 func (l *encapsulatedLookup) serveRecords(body []byte) {
 	s := l.server
+	if l.account != nil {
+		l.account.Refund(l.overCap, l.job.Reader.Assured, exchangeCost+encapsulationCost, time.Now())
+	}
 	if s.gateways.behind.Load() {
 		refusals[lookup.Unavailable].send((*encapsulatedRecords)(l))
 		return
 	}
 	s.padding.sample() // which this reader will soon need
-	s.records(&web.Request{Conn: l.conn, Reader: s.shareFor(body, l.job.Reader), Arrived: l.job.Arrived, Body: body, Response: (*encapsulatedRecords)(l)})
+	s.records(&web.Request{Conn: l.conn, Reader: s.shareFor(body, l.ordinary), Arrived: l.job.Arrived, Body: body, Response: (*encapsulatedRecords)(l)}, l.account)
 }
 
 // Send does not pad, since the size of an update depends on no lookup.

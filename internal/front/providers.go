@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
@@ -55,12 +56,12 @@ func (s *Server) speaksProtocol6() bool {
 
 // providerRecords gives a copy only if it is up to date, since its reader goes by its age alone. The download checks that the server is ready.
 // It does not wait for the terms, which come up to termsTicks after a balancer has begun to send readers.
-func (s *Server) providerRecords(r *web.Request) {
+func (s *Server) providerRecords(r *web.Request, account *access.Account) {
 	if !s.speaksProtocol6() || s.gateways.behind.Load() {
 		reject(r, refusals[lookup.Unavailable])
 		return
 	}
-	s.download(r, r.Reader, &download{update: records.RespondWithProviders})
+	s.download(r, r.Reader, &download{account: account, update: records.RespondWithProviders})
 }
 
 // flatten returns the two parts of a reply of protocol 6. The bucket lasts until the scratch's next use.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/platform/contain"
@@ -25,6 +26,7 @@ type download struct {
 	job      admission.Job
 	server   *Server
 	conn     *web.Conn
+	account  *access.Account
 	request  []byte
 	response web.Response
 	update   func(dst []byte, source records.Source, request []byte) ([]byte, error)
@@ -32,9 +34,11 @@ type download struct {
 	signing ed25519.PrivateKey
 }
 
-func (s *Server) records(r *web.Request) { s.download(r, r.Reader, &download{update: records.Respond}) }
+func (s *Server) records(r *web.Request, account *access.Account) {
+	s.download(r, r.Reader, &download{account: account, update: records.Respond})
+}
 
-// download queues d, which says only how the response is made.
+// download queues d, which says only whose it is and how the response is made. It is no lookup, so it is not graded.
 func (s *Server) download(r *web.Request, reader *admission.Reader, d *download) {
 	d.server, d.conn, d.request, d.response = s, r.Conn, bytes.Clone(r.Body), r.Response
 	d.job = admission.Job{Ticket: admission.Ticket{Reader: reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: d}
@@ -81,6 +85,8 @@ func (d *download) respond() response {
 		return err
 	})
 	switch {
+	case d.server.lapsed(d.account):
+		return refusals[lookup.Unavailable]
 	case errors.Is(err, records.ErrBadRequest):
 		return failure(http.StatusBadRequest, "This is a "+err.Error()+".")
 	case errors.Is(err, records.ErrNoRoom):

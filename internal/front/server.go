@@ -4,6 +4,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -26,6 +27,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // A Replica is the part of a replica.Replica that a front uses, besides the lookups of a serve.Server.
@@ -55,7 +57,9 @@ type Config struct {
 	// OwnZone, if set, is the zone whose nodes are asked while they are well. Readers are then told to keep to theirs.
 	OwnZone string
 	// Copy tells readers that this is a local copy.
-	Copy    bool
+	Copy bool
+	// Keyed says that the copy was made with a reader's key. It then refuses other sites' web pages, which have none.
+	Keyed   bool
 	Replica Replica
 	// Local answers from Replica.
 	Local *serve.Server
@@ -75,9 +79,11 @@ type Config struct {
 
 // A Server answers readers, and the cluster's other processes.
 type Server struct {
-	name, url    string
-	ownZone      string
-	isCopy       bool
+	name, url string
+	ownZone   string
+	isCopy    bool
+	// ownHost is empty unless the server is Keyed.
+	ownHost      string
 	replica      Replica
 	local        *serve.Server
 	queue        *admission.Scheduler
@@ -121,6 +127,9 @@ func New(c Config) *Server {
 	s := &Server{
 		name: c.Name, url: c.URL, isCopy: c.Copy, ownZone: c.OwnZone, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecrets: c.OHTTPSecrets, log: c.Log,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
+	}
+	if c.Keyed {
+		s.ownHost = cmp.Or(web.HostOf(c.URL), "localhost")
 	}
 	if s.accounts = c.Accounts; s.accounts == nil {
 		s.accounts = access.NewAccounts()

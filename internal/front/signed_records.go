@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/version"
@@ -15,14 +16,14 @@ import (
 const signerPause = 10 * time.Second
 
 // signedRecords serves a relay's copy of the records. It waits for the cluster version, since an older front's answers vouch for no signer.
-func (s *Server) signedRecords(r *web.Request) {
+func (s *Server) signedRecords(r *web.Request, account *access.Account) {
 	keys := s.keyring()
 	if keys == nil || s.gateways.behind.Load() || s.replica.ClusterVersion() < version.Seventh {
 		reject(r, refusals[lookup.Unavailable])
 		return
 	}
 	s.padding.sample() // which the relay's readers will soon need
-	s.download(r, s.shareFor(r.Body, r.Reader), &download{update: records.Respond, signing: keys.Signing})
+	s.download(r, s.shareFor(r.Body, r.Reader), &download{account: account, update: records.Respond, signing: keys.Signing})
 }
 
 // signerOf returns "" for a nil keyring.

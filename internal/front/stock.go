@@ -116,14 +116,14 @@ func (s *Server) stock(r *web.Request, account *access.Account) {
 	}
 	l.query, l.response, l.repeated, l.arrived = q, r.Response, r.Header(repeatsHeader) != "", r.Arrived
 	l.underWay = s.stockDrain.mayFollowAnswer(r.Arrived)
-	x := s.newExchange(r.Conn, r.Reader, r.Arrived, 1)
-	x.account = account
-	r.Conn.Submit(l.job(x))
+	l.reader, l.account = r.Reader, account
+	r.Conn.Submit(l.try(s, r.Conn, r.Arrived))
 }
 
-// job makes x one try at the lookup.
-func (l *stockLookup) job(x *exchange) *admission.Job {
-	if x.Queries[0], x.out = l.query, l; l.query.ByAlias {
+// try returns the job of one try at the lookup. Each counts toward the reader's cap.
+func (l *stockLookup) try(s *Server, conn *web.Conn, began time.Time) *admission.Job {
+	x := s.newExchange(conn, l.reader, began, 1)
+	if x.Queries[0], x.out, x.account = l.query, l, l.account; l.query.ByAlias {
 		x.Patient, x.Deadline = true, l.arrived.Add(metadataTimeout)
 		x.Allow(metadataTimeout)
 	}
@@ -172,6 +172,8 @@ func stockMetadata(text string) (_ *stockLookup, q forward.Query, problem string
 // A stockLookup is the receiver of a request to either endpoint.
 type stockLookup struct {
 	query    forward.Query
+	reader   *admission.Reader
+	account  *access.Account
 	arrived  time.Time
 	response web.Response
 	// repeated is set if the request has repeatsHeader, and underWay if it may be part of a lookup that began here.
@@ -257,6 +259,8 @@ func (l *stockLookup) sendOnceFollowable(x *exchange, room int, answer response)
 			l.refuseToSendOn(x, room, workersDown, noWorker)
 		case !reached:
 			l.refuseToSendOn(x, room, nodesUnavailable, noGroup)
+		case x.server.lapsed(l.account):
+			l.refuseToSendOn(x, room, outdatedReaders, string(unknownKey.body))
 		default:
 			answer.send(l.response)
 			l.end(x, lookup.OK, room)
@@ -267,10 +271,10 @@ func (l *stockLookup) sendOnceFollowable(x *exchange, room int, answer response)
 func (l *stockLookup) refuse(p *admission.Pass, x *exchange, r result) {
 	switch s := x.server; {
 	case r.Status == lookup.Later:
-	case l.query.ByAlias && p.Now.Sub(l.arrived) < metadataTimeout && !x.conn.Closed() && l.waitsOut(x, r.Status):
+	case l.query.ByAlias && p.Now.Sub(l.arrived) < metadataTimeout && !x.conn.Closed() && !s.lapsed(l.account) && l.waitsOut(x, r.Status):
 		x.conn.Release(r.room)
 		time.AfterFunc(metadataPause, func() {
-			s.queue.Add(admission.CPU, l.job(s.newExchange(x.conn, x.Reader, time.Now(), 1)), nil)
+			s.queue.Add(admission.CPU, l.try(s, x.conn, time.Now()), nil)
 		})
 	default:
 		l.refusal(r.Status, s.allDown(x.Queries)).send(l.response)

@@ -43,10 +43,9 @@ type Conn struct {
 	// shaking is set during the handshake, and shook is what that has cost, until the first job takes it over as welcomed.
 	shaking         bool
 	shook, welcomed time.Duration
-	// guarantee is nil unless a reader with a floor has used the connection. Other goroutines ask guaranteed.
-	guarantee  Guarantee
-	guaranteed atomic.Bool
-	readFirst  atomic.Bool
+	// guarantee is nil unless a reader with a floor has used the connection.
+	guarantee atomic.Pointer[Guarantee]
+	readFirst atomic.Bool
 	// timed is what TLS runs over. It is here so that it is no object of its own for the collector.
 	timed timedSocket
 
@@ -211,6 +210,7 @@ func (o *socketOwner) Drained(bytes int)    { (*Conn)(o).sent(bytes) }
 
 func (o *socketOwner) Received(arrived, now time.Time, waited bool) {
 	c := (*Conn)(o)
+	c.reviewGuarantee()
 	if c.arrived, c.steps, c.behind = arrived, 0, now.Sub(arrived) > behindAfter; waited {
 		c.working, c.inTLS = now, 0
 	} else {

@@ -195,7 +195,7 @@ func (cs *connections) closeIdlest(mayGo func(candidate) bool) {
 		counts[c.network]++
 	}
 	most := (len(all) + 99) / 100
-	all = slices.DeleteFunc(all, func(c candidate) bool { return c.guaranteed.Load() || !mayGo(c) })
+	all = slices.DeleteFunc(all, func(c candidate) bool { return c.guaranteed() != nil || !mayGo(c) })
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(b.dearer-a.dearer, a.compare(b)) })
 	for _, c := range all[:min(most, len(all))] {
 		cs.evict(c.Conn)

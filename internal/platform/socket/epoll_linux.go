@@ -76,8 +76,12 @@ func (e *epoll) add(fd int32) error {
 	return unix.EpollCtl(e.sockets, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: events, Fd: fd})
 }
 
-// favour reports whether the system had room for that.
-func (e *epoll) favour(fd int32) bool {
+// favour reports whether the socket is favoured now, for which the system needs room.
+func (e *epoll) favour(fd int32, favoured bool) bool {
+	if !favoured {
+		_ = unix.EpollCtl(e.favoured, unix.EPOLL_CTL_DEL, int(fd), nil)
+		return false
+	}
 	e.anyFavoured.Store(true)
 	return unix.EpollCtl(e.favoured, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: fd}) == nil
 }

@@ -87,8 +87,8 @@ func (s *polled) detach() {
 	}
 }
 
-func (s *polled) favour() {
-	s.control(func(int) { s.favoured = s.poller.epoll.favour(s.fd) })
+func (s *polled) favour(favoured bool) {
+	s.control(func(int) { s.favoured = s.poller.epoll.favour(s.fd, favoured) })
 }
 
 func (s *polled) hurry(hurried bool) { s.hurried = hurried }

@@ -26,7 +26,7 @@ type parker interface {
 	serve(Handler)
 	round() Round
 	detach()
-	favour()
+	favour(bool)
 	// hurry makes reads fail with errEmpty where they would wait, or ends that.
 	hurry(bool)
 	// awaitsPeer is told whether a read is under way.
@@ -78,9 +78,9 @@ func (c *Conn) Detach() {
 }
 
 // Favour has the connection served before others whose bytes arrived earlier, whenever its Poller is behind.
-func (c *Conn) Favour() {
+func (c *Conn) Favour(favoured bool) {
 	if c.parker != nil {
-		c.parker.favour()
+		c.parker.favour(favoured)
 	}
 }
 

@@ -48,6 +48,8 @@ type Gateway struct {
 	Stopped func(error)
 	// Gather, unless it is nil, is client.Client.Gather.
 	Gather func() (flush func())
+	// OwnHost, if set, makes the gateway refuse other sites' web pages, and names other than this one and localhost.
+	OwnHost string
 	// Local says that lookups stay on this machine, so that no request is held back to share a message with others.
 	Local bool
 	// Fallback, unless it is nil, is asked for what nobody in the index has, and for peers and IPNS.
