@@ -50,6 +50,8 @@ func ReadAllowlist(r io.Reader) (list Allowlist, titles []hashlist.Line, _ error
 			continue
 		} else if len(list) == 0 && !slices.ContainsFunc(words, notInTitle.MatchString) {
 			titles = append(titles, line)
+		} else if strings.HasPrefix(strings.TrimLeft(line.Text, " \t\u00a0\ufeff"), ";") {
+			return nil, nil, fmt.Errorf(`line %d: it starts with ";": put "#" before it if it is a comment, or else remove that`, line.Number)
 		} else if err := list.addLine(words); err != nil {
 			return nil, nil, fmt.Errorf("line %d: %w", line.Number, err)
 		}

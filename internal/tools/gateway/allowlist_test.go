@@ -96,6 +96,7 @@ func TestAListIsReadAsPeopleWriteIt(t *testing.T) {
 func TestAMistakeInAListIsNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                                  "names no provider",
+		"ALICE TCP\n ; BOB WEB":             `line 2: it starts with ";"`,
 		"# BOB WEB":                         "names no provider",
 		"ALICE\n  TCP":                      "line 1: provider ALICE has no address",
 		"ALICE TCP\n  WEB":                  "line 2: it has an address but no provider",

@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -28,17 +26,16 @@ const (
 	maxFallbacks = 1024
 	// fallbackTimeout allows for a router that walks the DHT.
 	fallbackTimeout = time.Minute
-	// fallbackTurn is how long a router may take to start its answer, unless it is the last.
+	// fallbackTurn is how long a router may take to name a provider, unless it is the last.
 	fallbackTurn = 5 * time.Second
-	// longestEmptyAnswer is more than any router needs to say that it knows nobody.
-	longestEmptyAnswer = 512
 	// maxFallbackAnswer bounds an answer that is passed on.
 	maxFallbackAnswer = 4 << 20
 	// fallbackPart is how much of it is read at a time, and fallbackMemory about what a request takes with that.
 	fallbackPart   = 8 << 10
 	fallbackMemory = 64 << 10
 
-	cutAnswer = "The fallback's answer was cut short, malformed or too long."
+	cutAnswer           = "The fallback's answer was cut short, malformed or too long."
+	noMemoryForFallback = "The gateway has no memory for another answer of the fallback."
 )
 
 // A Fallback is one or more other routers, which get requests in the clear.
@@ -96,7 +93,7 @@ func (x *exchange) askFallback() {
 	}
 	if !x.conn.TryHold(memory) {
 		f.gate.Leave(x.from)
-		x.refuseFallback("The gateway has no memory for another answer of the fallback.")
+		x.refuseFallback(noMemoryForFallback)
 		return
 	}
 	x.conn.Go(func(ctx context.Context) {
@@ -120,8 +117,12 @@ type verdict uint8
 const (
 	unserved verdict = iota + 1
 	lacking
+	// unnamed is for records of which none has a peer ID. The reader may know a form that the gateway does not.
+	unnamed
 	broken
 	published
+	// named ends the search.
+	named
 )
 
 // A routerReply has a body that is to be passed on, or else a response in the gateway's own words.
@@ -136,34 +137,40 @@ type routerReply struct {
 // It says that nobody has the content only if no router has failed. A record goes to every router.
 func (x *exchange) passOn(ctx context.Context) (outcome string) {
 	var kept routerReply
-	bases := x.server.Fallback.bases
+	bases, held := x.server.Fallback.bases, &heldBytes{conn: x.conn}
+	defer held.release()
 	for i, base := range bases {
 		ctx, cancel := context.WithCancel(ctx)
 		patience := time.AfterFunc(fallbackTurn, cancel)
 		if i == len(bases)-1 {
 			patience.Stop()
 		}
-		r := x.ask(ctx, base)
-		if patience.Stop(); r.rest != nil {
-			defer cancel()
-			return x.copyAnswer(headOf(r.status, r.contentType), r.rest)
-		}
-		if cancel(); r.verdict > kept.verdict {
+		r := x.ask(ctx, base, held)
+		if patience.Stop(); r.verdict > kept.verdict {
 			kept = r
 		}
+		if r.verdict == named {
+			defer cancel()
+			break
+		}
+		cancel()
+	}
+	if kept.rest != nil {
+		return x.copyAnswer(headOf(kept.status, kept.contentType), kept.rest)
 	}
 	kept.send(x.to)
 	return kept.outcome
 }
 
+func failedReply(v verdict, status int, why string) routerReply {
+	return routerReply{verdict: v, outcome: failed, response: text(status, why)}
+}
+
 // ask makes one request, which lasts until ctx ends. No error becomes an empty answer.
-func (x *exchange) ask(ctx context.Context, base string) routerReply {
-	failure := func(v verdict, status int, why string) routerReply {
-		return routerReply{verdict: v, outcome: failed, response: text(status, why)}
-	}
+func (x *exchange) ask(ctx context.Context, base string, held *heldBytes) routerReply {
 	answer, err := x.server.Fallback.do(ctx, base, x.query, x.record)
 	if err != nil {
-		return failure(broken, http.StatusBadGateway, "The fallback cannot be reached.")
+		return failedReply(broken, http.StatusBadGateway, "The fallback cannot be reached.")
 	}
 	context.AfterFunc(ctx, func() { _ = answer.Body.Close() })
 	contentType, _, _ := mime.ParseMediaType(answer.Header.Get("Content-Type"))
@@ -176,67 +183,16 @@ func (x *exchange) ask(ctx context.Context, base string) routerReply {
 		// Delegated Routing says so that there is no record.
 		return routerReply{verdict: lacking, outcome: answered, response: text(status, "The fallback has no record of this name.")}
 	case status == http.StatusOK && slices.Contains([]string{jsonType, ndjsonType}, contentType), status == http.StatusOK && x.dir == ipnsDir:
-		body := bufio.NewReaderSize(http.MaxBytesReader(nil, answer.Body, maxFallbackAnswer), longestEmptyAnswer)
-		r := routerReply{verdict: lacking, outcome: answered, response: response{status: status, contentType: contentType}}
-		var empty []byte
-		if len(x.server.Fallback.bases) > 1 {
-			empty, err = emptyAnswer(body, contentType)
-		}
-		switch {
-		case err != nil:
-			return failure(broken, http.StatusBadGateway, cutAnswer)
-		case empty != nil:
-			r.body = empty
-		case x.server.PublicAddrs && contentType != ipnsType:
-			r.rest = newAddrFilter(body)
-		default:
-			r.rest = body
-		}
-		return r
+		return x.readAnswer(http.MaxBytesReader(nil, answer.Body, maxFallbackAnswer), contentType, held)
 	case status == http.StatusTooManyRequests:
 		return routerReply{verdict: broken, outcome: overloaded, response: text(status, "The fallback is overloaded.")}
 	case status == http.StatusBadRequest && x.put:
-		return failure(broken, status, "The fallback has refused the record.")
+		return failedReply(broken, status, "The fallback has refused the record.")
 	case status == http.StatusNotImplemented && x.hash == nil:
-		return failure(unserved, status, "The fallback does not serve this.")
+		return failedReply(unserved, status, "The fallback does not serve this.")
 	default:
-		return failure(broken, http.StatusBadGateway, fmt.Sprintf("The fallback answered %d, and not as a router does.", status))
+		return failedReply(broken, http.StatusBadGateway, fmt.Sprintf("The fallback answered %d, and not as a router does.", status))
 	}
-}
-
-// emptyAnswer waits for enough of a body to tell whether it names anyone. If it does not, it returns the whole body, which is then not nil.
-func emptyAnswer(body *bufio.Reader, contentType string) ([]byte, error) {
-	// A router may stream its records, so the first must not wait for more.
-	start, err := body.Peek(1)
-	for err == nil && len(start) < longestEmptyAnswer && (contentType == jsonType || len(bytes.TrimSpace(start)) == 0) {
-		start, err = body.Peek(len(start) + 1)
-	}
-	if !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	var lists struct {
-		Providers, Peers []json.RawMessage
-		MultihashResults []struct {
-			Multihash       []byte
-			ProviderResults []json.RawMessage
-		}
-	}
-	if contentType == jsonType {
-		decoder := json.NewDecoder(bytes.NewReader(start))
-		if decoder.DisallowUnknownFields(); !json.Valid(start) {
-			return nil, io.ErrUnexpectedEOF
-		} else if decoder.Decode(&lists) != nil {
-			return nil, nil //nolint:nilerr // The reader may know a form that the gateway does not.
-		}
-	}
-	named := len(lists.Providers) + len(lists.Peers)
-	for _, result := range lists.MultihashResults {
-		named += len(result.ProviderResults)
-	}
-	if named > 0 {
-		return nil, nil
-	}
-	return append([]byte{}, start...), nil
 }
 
 // do sends nothing of the reader's request but its method, path, filters and record, and the type that it wants.

@@ -10,14 +10,12 @@ import (
 	"strings"
 
 	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/net/publicsuffix"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/address"
 	"github.com/hushdex/hushdex/internal/outside"
 )
-
-// privateZones are the domains that are reserved for one machine or network.
-var privateZones = []string{".localhost", ".localdomain", ".local", ".internal", ".home.arpa", ".test"}
 
 var publicMemo memo[string, bool]
 
@@ -53,10 +51,15 @@ func isPrivatePart(c multiaddr.Component) bool {
 		}
 		name, err := urlHosts.ToASCII(c.Value())
 		name = strings.TrimRight(name, ".")
-		inZone := func(zone string) bool { return strings.HasSuffix("."+name, zone) }
-		return err != nil || !fitsURL(name) || endsInNumber.MatchString(name) || !strings.Contains(name, ".") || slices.ContainsFunc(privateZones, inZone)
+		return err != nil || !fitsURL(name) || endsInNumber.MatchString(name) || !isDelegated(name)
 	}
 	return c.Code() == multiaddr.P_UNIX || c.Code() == multiaddr.P_IP6ZONE
+}
+
+// isDelegated reports whether a name is under a top-level domain of the public DNS. Any other can only be local, as are the hosts under arpa.
+func isDelegated(name string) bool {
+	suffix, icann := publicsuffix.PublicSuffix(name)
+	return (icann || strings.Contains(suffix, ".")) && strings.Contains(name, ".") && !strings.HasSuffix(name, ".arpa")
 }
 
 // withPublicAddrs keeps every record, since a reader may know another way to its provider. It changes none in place, as records share their lists.

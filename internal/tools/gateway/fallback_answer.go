@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+// heldCopies allows for the buffers that keep and decode the start of an answer, and for their growth.
+const heldCopies = 6
+
+var (
+	errNoMemory  = errors.New("no memory")
+	errNotRouter = errors.New("not a router's answer")
+)
+
+// heldBytes is an io.Writer that takes memory for what it is given.
+type heldBytes struct {
+	conn *web.Conn
+	size int
+}
+
+func (h *heldBytes) Write(p []byte) (int, error) {
+	if !h.conn.TryHold(heldCopies * len(p)) {
+		return 0, errNoMemory
+	}
+	h.size += heldCopies * len(p)
+	return len(p), nil
+}
+
+func (h *heldBytes) release() { h.conn.Hold(-h.size) }
+
+// readAnswer reads as much of a body as its verdict needs. A router may stream its records, so the first must not wait for more.
+func (x *exchange) readAnswer(body io.Reader, contentType string, held *heldBytes) routerReply {
+	var start bytes.Buffer
+	source, alone := io.TeeReader(body, io.MultiWriter(held, &start)), len(x.server.Fallback.bases) == 1
+	v, err := judge(source, contentType, alone)
+	if _, malformed := errors.AsType[*json.SyntaxError](err); malformed && alone { // which no reader takes for an empty answer
+		v, err = named, nil
+	}
+	switch {
+	case errors.Is(err, errNoMemory):
+		return routerReply{verdict: broken, outcome: overloaded, response: text(http.StatusTooManyRequests, noMemoryForFallback)}
+	case errors.Is(err, errNotRouter):
+		return failedReply(broken, http.StatusBadGateway, "The fallback answered 200, and not as a router does.")
+	case err != nil:
+		return failedReply(broken, http.StatusBadGateway, cutAnswer)
+	}
+	r := routerReply{verdict: v, outcome: answered, response: response{status: http.StatusOK, contentType: contentType}, rest: &start}
+	if v == named {
+		r.rest = io.MultiReader(&start, body)
+	}
+	if x.server.PublicAddrs && contentType != ipnsType {
+		r.rest = newAddrFilter(r.rest)
+	}
+	return r
+}
+
+// judge reads up to the first whole record that names a peer, or to the end. With anyRecord it does not ask what a record names.
+func judge(body io.Reader, contentType string, anyRecord bool) (verdict, error) {
+	if contentType == ipnsType {
+		if n, err := io.Copy(io.Discard, body); n > 0 || err != nil {
+			return named, err
+		}
+		return lacking, nil
+	}
+	j := judgement{decoder: json.NewDecoder(body), anyRecord: anyRecord, verdict: lacking}
+	var err error
+	if contentType == ndjsonType {
+		err = j.records(false)
+	} else {
+		err = j.lists()
+	}
+	if err != nil || j.verdict == named {
+		return j.verdict, err
+	}
+	if _, err := j.decoder.Token(); err == nil {
+		return broken, errNotRouter
+	} else if !errors.Is(err, io.EOF) {
+		return broken, err
+	}
+	return j.verdict, nil
+}
+
+// A judgement is under way on a body of JSON or NDJSON.
+type judgement struct {
+	decoder   *json.Decoder
+	anyRecord bool
+	verdict   verdict
+}
+
+// lists reads an object. One that has fields, and no list of records among them, is an error in another form.
+func (j *judgement) lists() error {
+	if first, err := j.decoder.Token(); err != nil {
+		return err
+	} else if first != json.Delim('{') {
+		return errNotRouter
+	}
+	hasList := !j.decoder.More()
+	for j.decoder.More() {
+		key, err := j.decoder.Token()
+		name, _ := key.(string)
+		isKey := func(list string) bool { return strings.EqualFold(name, list) } // as Go's decoders match it
+		if slices.ContainsFunc([]string{"Providers", "Peers", "MultihashResults"}, isKey) {
+			hasList, err = true, j.list()
+		} else if err == nil {
+			err = j.decoder.Decode(new(json.RawMessage))
+		}
+		if err != nil || j.verdict == named {
+			return err
+		}
+	}
+	if _, err := j.decoder.Token(); err != nil || hasList {
+		return err
+	}
+	return errNotRouter
+}
+
+// list reads an array of records, or null.
+func (j *judgement) list() error {
+	if first, err := j.decoder.Token(); err != nil || first == nil {
+		return err
+	} else if first != json.Delim('[') {
+		return errNotRouter
+	}
+	if err := j.records(true); err != nil || j.verdict == named {
+		return err
+	}
+	_, err := j.decoder.Token()
+	return err
+}
+
+// A routerRecord has what any of the paths' records says of whom it names.
+type routerRecord struct {
+	Schema, ID      string
+	Provider        *routerRecord
+	ProviderResults []*routerRecord
+}
+
+func (r *routerRecord) namesPeer() bool {
+	if r == nil {
+		return false
+	}
+	_, err := outside.Peer(r.ID)
+	return err == nil || r.Provider.namesPeer() || slices.ContainsFunc(r.ProviderResults, (*routerRecord).namesPeer)
+}
+
+// records reads those of a list, or the lines of NDJSON, where an error may stand in a record's place.
+func (j *judgement) records(listed bool) error {
+	for j.verdict != named && j.decoder.More() {
+		var raw json.RawMessage
+		if err := j.decoder.Decode(&raw); err != nil {
+			return err
+		}
+		var r routerRecord
+		_ = json.Unmarshal(raw, &r) // A field of another type stays empty.
+		switch {
+		case r.namesPeer():
+			j.verdict = named
+		case !listed && r.Schema == "" && r.Provider == nil && string(raw) != "{}":
+			return errNotRouter
+		case j.anyRecord:
+			j.verdict = named
+		default:
+			j.verdict = unnamed
+		}
+	}
+	return nil
+}
