@@ -47,3 +47,29 @@ func TestAProxyThatCannotBeUsedIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoSpellingsOfAProxysVariableMustAgree(t *testing.T) {
+	for _, test := range []struct {
+		name, upper, lower string
+		agree              bool
+	}{
+		{"HTTPS_PROXY", "http://office.invalid", "socks5h://own.invalid", false},
+		{"NO_PROXY", "index.invalid", "localhost", false},
+		{"NO_PROXY", "index.invalid", "", false},
+		{"NO_PROXY", "localhost", "localhost", true},
+		{"HTTPS_PROXY", "", "socks5h://own.invalid", true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Setenv("ALL_PROXY", "socks5h://proxy.invalid")
+			t.Setenv(test.name, test.upper)
+			t.Setenv(strings.ToLower(test.name), test.lower)
+			c, err := New([]string{"https://index.invalid"}, Options{})
+			if (err == nil) != test.agree {
+				t.Errorf("%+v: %v", test, err)
+			}
+			if err == nil {
+				c.Close()
+			}
+		})
+	}
+}

@@ -94,14 +94,12 @@ func (f *indexFlags) add(cmd *cobra.Command, alternatives ...string) {
 	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked; or "+bearer.TokenVariable+" on such an --index")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired(append([]string{"index", "relay"}, alternatives...)...)
-	// An unset shell variable must not send lookups past the relay, or under a key that the relay chooses.
+	// An unset shell variable must not send lookups under a key that the relay chooses.
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
 		f.options.Token = bearer.TokenFromEnvironment()
 		switch o := f.options; { // the client would take 0 for its default
 		case o.MaxPrefixBits == 0 && cmd.Flags().Changed("max-prefix-bits"):
 			return errors.New("--max-prefix-bits must be at least 1")
-		case len(o.Relays) == 0 && cmd.Flags().Changed("relay"):
-			return errors.New("--relay is empty")
 		case o.Candidates == 0:
 			return errors.New("--candidates must be at least 1")
 		case o.Timeout == 0 && cmd.Flags().Changed("timeout"):

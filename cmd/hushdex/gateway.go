@@ -89,7 +89,7 @@ and no lookup leaves this machine.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
 	flags.IntVar(&f.recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory; with --relay, that is for the relays' shared copies)")
-	flags.StringArrayVar(&f.fallbacks, "fallback", nil, "`URL` of another router, which is asked in the clear for what nobody in the index has, and for peers and IPNS; repeat it for several, which are asked in order")
+	flags.StringSliceVar(&f.fallbacks, "fallback", nil, "`URL` of another router, which is asked in the clear for what nobody in the index has, and for peers and IPNS; repeat it for several, which are asked in order")
 	flags.BoolVar(&f.publicAddrs, "public-addrs", false, "drop loopback, private and reserved addresses from all answers")
 	flags.StringVar(&f.allowlist, "providers", "", "`FILE` of the only providers to return: on each line a peer ID and its addresses, which replace the index's")
 	flags.BoolVar(&f.leakWanted, "allow-fallback-leak", false, "allow --fallback with a local copy, although lookups then leave this machine")

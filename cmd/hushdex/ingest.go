@@ -63,7 +63,7 @@ restored catalog lacks.`,
 	flags.DurationVar(&o.timing.Delete, "delete-after", 0, "delete a provider's entries, and stop polling it, once no worker has had a head from its publishers for this long; an announce brings them back (default never)")
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
-	flags.StringArrayVar(&o.lookups.Index, "page-find-url", nil, "find `URL` to which browsers send the public page's lookups (repeatable; default those of some fronts, or else nodes)")
+	flags.StringSliceVar(&o.lookups.Index, "page-find-url", nil, "find `URL` to which browsers send the public page's lookups (repeatable; default those of some fronts, or else nodes)")
 	o.takeover.addTo(flags)
 	addForgetCommand(cmd, "worker", operator.ForgetWorker)
 	cmd.AddCommand(resumeIngestionCommand())

@@ -25,8 +25,8 @@ type takeoverFlags struct {
 }
 
 func (f *takeoverFlags) addTo(flags *pflag.FlagSet) {
-	flags.StringArrayVar(&f.mirrors, "car-mirror", nil, "folder, s3:// or HTTP `URL` of storetheindex's CAR mirror, for blocks that a publisher lacks or is slower with (repeatable)")
-	flags.StringArrayVar(&f.indexers, "follow-indexer", nil, "`URL` of another indexer, whose list of providers is taken as announces (repeatable)")
+	flags.StringSliceVar(&f.mirrors, "car-mirror", nil, "folder, s3:// or HTTP `URL` of storetheindex's CAR mirror, for blocks that a publisher lacks or is slower with (repeatable)")
+	flags.StringSliceVar(&f.indexers, "follow-indexer", nil, "`URL` of another indexer, whose list of providers is taken as announces (repeatable)")
 	flags.DurationVar(&f.every, "follow-every", 30*time.Second, "how often to read that list")
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// Execute runs the command that args name, unless they repeat a flag that does not add up.
+// Execute runs the command that args name, unless CheckRepeats refuses them.
 func Execute(ctx context.Context, root *cobra.Command, args []string) error {
 	if err := CheckRepeats(root, args); err != nil {
 		return err
@@ -19,12 +19,13 @@ func Execute(ctx context.Context, root *cobra.Command, args []string) error {
 }
 
 // CheckRepeats returns an error if args give a flag twice that is no list, of which pflag
-// would keep the last value without a word. It sets no flag, and leaves other mistakes to cobra.
+// would keep the last value without a word, or a value that would be misread. It sets no flag, and leaves other mistakes to cobra.
 func CheckRepeats(root *cobra.Command, args []string) (repeated error) {
 	cmd, rest, _ := root.Find(args)
 	cmd.InitDefaultHelpFlag() // which also adds the parents' flags
 	given := map[*pflag.Flag]bool{}
-	_ = cmd.Flags().ParseAll(rest, func(flag *pflag.Flag, _ string) error {
+	_ = cmd.Flags().ParseAll(rest, func(flag *pflag.Flag, value string) error {
+		repeated = checkValue(flag, value, HasSettings(cmd))
 		if _, list := flag.Value.(pflag.SliceValue); given[flag] && !list {
 			repeated = fmt.Errorf("--%s is given more than once, and takes one value: see '%s --help'", flag.Name, cmd.CommandPath())
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -69,6 +70,9 @@ func readMapping(path string) ([]*yaml.Node, error) {
 	if len(text) > maxConfigSize {
 		return nil, fmt.Errorf("%s is over 1 MiB, so it is not a file of settings", path)
 	}
+	if json.Valid(bytes.TrimPrefix(text, []byte("\ufeff"))) { // The YAML library lacks this escape.
+		text = []byte(strings.NewReplacer(`\\`, `\\`, `\/`, `/`).Replace(string(text)))
+	}
 	const want = `want YAML in UTF-8, with lines such as "cache-mib: 4096"`
 	var pairs []*yaml.Node
 	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; { // A line of hyphens starts another document, which counts too.
@@ -92,8 +96,13 @@ func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
 
 func valuesOf(flag *pflag.Flag, node *yaml.Node) (values []string, _ error) {
 	items := []*yaml.Node{followAlias(node)}
-	if _, list := flag.Value.(pflag.SliceValue); list && items[0].Kind == yaml.SequenceNode {
+	_, list := flag.Value.(pflag.SliceValue)
+	itemised := list && items[0].Kind == yaml.SequenceNode
+	if itemised {
 		items = items[0].Content
+	}
+	if len(items) == 0 {
+		return []string{""}, nil
 	}
 	for _, item := range items {
 		var truth bool
@@ -102,6 +111,10 @@ func valuesOf(flag *pflag.Flag, node *yaml.Node) (values []string, _ error) {
 			return nil, fmt.Errorf("%s has no value", flag.Name)
 		case item.Kind != yaml.ScalarNode:
 			return nil, fmt.Errorf("%s takes a plain value here; put it in quotes if it has brackets, or a colon before a space", flag.Name)
+		case !strings.HasPrefix(item.ShortTag(), "!!"):
+			return nil, fmt.Errorf("%s has a tag, which means nothing here: write its value out", flag.Name)
+		case itemised && flag.Value.Type() == "stringArray": // whose items may have commas
+			values = append(values, strings.TrimSpace(item.Value))
 		case flag.Value.Type() == "bool" && item.Decode(&truth) == nil: // which knows yes, no, on and off
 			values = append(values, strconv.FormatBool(truth))
 		default:

@@ -122,6 +122,9 @@ func split(flag *pflag.Flag, text string) []string {
 // set acts as if the flag were on the command line once for each value, so an empty one meets the same checks as there.
 func set(flags *pflag.FlagSet, flag *pflag.Flag, values []string) error {
 	for _, value := range values {
+		if err := checkValue(flag, value, true); err != nil {
+			return err
+		}
 		if err := flags.Set(flag.Name, value); err != nil {
 			return err
 		}

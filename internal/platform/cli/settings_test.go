@@ -13,8 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-// load returns the flags that end up set, as in "open=true zone=a".
-func load(t testing.TB, file string, environment []string, args ...string) (set string, unknown []string, err error) {
+func newServer() *cobra.Command {
 	cmd := &cobra.Command{Use: "server"}
 	flags := cmd.Flags()
 	flags.String("zone", "", "")
@@ -23,7 +22,15 @@ func load(t testing.TB, file string, environment []string, args ...string) (set 
 	flags.Duration("poll", 0, "")
 	flags.StringSlice("catalog", []string{"default"}, "")
 	flags.StringArray("pin", nil, "")
+	flags.StringSlice("relay", nil, "`URL`")
 	AddSettings(cmd)
+	return cmd
+}
+
+// load returns the flags that end up set, as in "open=true zone=a".
+func load(t testing.TB, file string, environment []string, args ...string) (set string, unknown []string, err error) {
+	cmd := newServer()
+	flags := cmd.Flags()
 	path := filepath.Join(t.TempDir(), "file.yaml")
 	if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
 		t.Fatal(err)
@@ -98,6 +105,12 @@ func TestAMistakeInAFileIsNamedWithItsLine(t *testing.T) {
 		"catalog: &a [*a]":                   "catalog takes a plain value",
 		"cache-mib: 4,096":                   `file.yaml:1: invalid argument "4,096"`,
 		"open: true\nzone:\u00a0a\npoll: 1s": "file.yaml:2: a non-breaking space",
+		"catalog: |\n  a:1\n  b:2":           "file.yaml:1: --catalog has a line break",
+		"zone: ~/a":                          "starts with '~'",
+		"zone: ${ZONE}":                      "starts with '$'",
+		"zone: “a”":                          "curly quote",
+		"zone: !env ZONE":                    "zone has a tag",
+		"relay: []":                          "--relay is empty",
 		"poll: 60":                           "missing unit",
 		"open: maybe":                        `invalid argument "maybe"`,
 		"zone = \"a\"":                       "want YAML",
@@ -118,4 +131,28 @@ func FuzzConfig(f *testing.F) {
 			t.Errorf("the error does not name the file: %v", err)
 		}
 	})
+}
+
+func TestAValueIsNotSplitOrRefusedNeedlessly(t *testing.T) {
+	for file, want := range map[string]string{
+		`pin: ["a,b"]`:        `pin=["a,b"]`,
+		`catalog: []`:         `catalog=[]`,
+		"zone: |\n  a\n":      "zone=a",
+		`{"zone": "a\/\\/b"}`: `zone=a/\/b`,
+	} {
+		if got, _, err := load(t, file, nil); got != want || err != nil {
+			t.Errorf("%s gives %s, %v", file, got, err)
+		}
+	}
+}
+
+func TestAMisreadValueIsRefusedFromEverySource(t *testing.T) {
+	for _, bad := range [][2]string{{"catalog", "a:1\nb:2"}, {"zone", "~/a"}, {"relay", ""}} {
+		name, value := bad[0], bad[1]
+		_, _, inFile := load(t, fmt.Sprintf("%s: %q", name, value), nil)
+		_, _, inVariable := load(t, "", []string{Variable(name) + "=" + value})
+		if asFlag := CheckRepeats(newServer(), []string{"--" + name + "=" + value}); inFile == nil || inVariable == nil || asFlag == nil {
+			t.Errorf("%q gives %v, %v and %v", bad, inFile, inVariable, asFlag)
+		}
+	}
 }

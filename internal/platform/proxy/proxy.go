@@ -28,27 +28,39 @@ func FromEnvironment() (Func, error) {
 		name string
 		to   *string
 	}{{"HTTP_PROXY", &plain}, {"HTTPS_PROXY", &secure}, {"ALL_PROXY", &all}} {
-		name, value := lookUp(v.name)
-		if err := check(name, value); err != nil {
-			return func(*http.Request) (*url.URL, error) { return nil, err }, err
+		name, value, err := lookUp(v.name)
+		if err = cmp.Or(err, check(name, value)); err != nil {
+			return failing(err), err
 		}
 		*v.to = value
 	}
 	if plain+secure+all == "" {
 		return nil, nil
 	}
-	_, exempt := lookUp("NO_PROXY")
+	_, exempt, err := lookUp("NO_PROXY")
+	if err != nil {
+		return failing(err), err
+	}
 	config := httpproxy.Config{HTTPProxy: cmp.Or(plain, all, secure), HTTPSProxy: cmp.Or(secure, all, plain), NoProxy: exempt}
 	choose := config.ProxyFunc()
 	return func(r *http.Request) (*url.URL, error) { return choose(r.URL) }, nil
 }
 
-// lookUp returns a variable, or else its lower-case twin, as net/http does.
-func lookUp(name string) (_, value string) {
-	if value = os.Getenv(name); value == "" {
-		name = strings.ToLower(name)
+func failing(err error) Func { return func(*http.Request) (*url.URL, error) { return nil, err } }
+
+// lookUp returns a variable, or else its lower-case twin. Programs disagree on which of the two counts, so they must not differ.
+// An empty proxy counts as none, but an empty list of exemptions may be meant to replace the other.
+func lookUp(name string) (_, value string, _ error) {
+	twin := strings.ToLower(name)
+	upper, hasUpper := os.LookupEnv(name)
+	lower, hasLower := os.LookupEnv(twin)
+	switch {
+	case hasUpper && hasLower && upper != lower && (upper != "" && lower != "" || name == "NO_PROXY"):
+		return name, "", fmt.Errorf("%s and %s differ: unset one, or give both the same value", name, twin)
+	case upper == "":
+		return twin, lower, nil
 	}
-	return name, os.Getenv(name)
+	return name, upper, nil
 }
 
 // check keeps the value out of its error, since it may hold a password.
