@@ -17,6 +17,19 @@ const largeAnswer = 512
 // maxUnopened bounds the bytes of the large answers that wait to be opened. Past it, more fail with ErrClientBusy.
 const maxUnopened = 128 << 20
 
+// takeUnopened takes some of maxUnopened, unless that is used up. So an answer of any size can be had.
+func (c *Client) takeUnopened(bytes int64) bool {
+	for {
+		held := c.unopened.Load()
+		if held > maxUnopened {
+			return false
+		}
+		if c.unopened.CompareAndSwap(held, held+bytes) {
+			return true
+		}
+	}
+}
+
 // A delivery is the answers of one frame, between their arrival and their opening.
 type delivery struct {
 	answers []answer
@@ -58,14 +71,13 @@ func (d *delivery) open(c *Client) (lent bool) {
 		a := &d.answers[i]
 		own := calls[:a.calls]
 		calls = calls[a.calls:]
-		if a.large() && c.unopened.Load() > maxUnopened {
+		if a.large() && !c.takeUnopened(a.size()) {
 			for _, l := range own {
 				l.finish(nil, errUnopened)
 			}
 			continue
 		}
 		if a.large() {
-			c.unopened.Add(a.size())
 			found := a.candidates
 			lent, found.entries, found.bucket = lent || len(found.entries) > 0, slices.Clone(found.entries), bytes.Clone(found.bucket)
 			go c.openLarge(slices.Clone(own), found)

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -93,4 +96,48 @@ func TestTooManyUnopenedAnswersAreTheClientsOwnLimit(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestRelayedAnswersHaveTheBoundsOfDirectOnes(t *testing.T) {
+	for _, way := range []carrier{streams, posts} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newFakeGateway(t)
+			g.noStreams.Store(way == posts)
+			c := g.readerBehind(&middlebox{network: g.network}, &middlebox{network: g.network}, true, g.pin(3, 1).String())
+			g.wantTruth(c, 0)
+			synctest.Wait()
+			g.take()
+
+			c.unopened.Add(maxUnopened)
+			opening := make(chan struct{})
+			c.FindAsync(hash(1), func(records []Record, err error) { g.check(1, records, err); <-opening })
+			time.Sleep(time.Second)
+			if len(c.largeOpeners) != 1 {
+				t.Errorf("%v: a large answer is opened without a place", way)
+			}
+			if _, err := c.Find(t.Context(), hash(2)); !errors.Is(err, ErrClientBusy) {
+				t.Errorf("%v: past the bound: %v", way, err)
+			}
+			close(opening)
+			if time.Sleep(MaxDefaultTimeout); len(g.take()) != 2 {
+				t.Errorf("%v: the index can see that the reader had no room", way)
+			}
+			g.wantTruth(c, 2)
+			if synctest.Wait(); c.unopened.Load() != maxUnopened {
+				t.Errorf("%v: %d bytes were not given back", way, c.unopened.Load()-maxUnopened)
+			}
+		})
+	}
+}
+
+func TestAResponseOfUnknownSizeTakesRoomAsItComes(t *testing.T) {
+	for held, want := range map[int64]error{0: nil, maxUnopened: errUnopened} {
+		c, source := &claim{client: new(Client)}, bytes.NewReader(make([]byte, 1<<20))
+		c.client.unopened.Store(held)
+		response := &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: io.NopCloser(source)}
+		c.cover(response)
+		if body, err := io.ReadAll(response.Body); !errors.Is(err, want) || source.Len() > 0 || err == nil && c.bytes < int64(len(body)) {
+			t.Errorf("with %d bytes held: %v, %d bytes unread, and %d taken", held, err, source.Len(), c.bytes)
+		}
+	}
 }

@@ -34,6 +34,8 @@ func (l *call) viaRelay() {
 		protocol = lookup.Protocol5
 	}
 	var found relayedAnswer
+	held := &claim{client: c}
+	defer held.end()
 	take := func(r *relay, response ohttp.Response) (err error) {
 		if response.ContentType != lookup.ContentType {
 			return statusError("the index behind "+r.url, response.Status)
@@ -50,7 +52,7 @@ func (l *call) viaRelay() {
 		body := lookup.AppendEncapsulatedRequest(nil, protocol, l.query(c.prefixBitsFor(pinnedKeys(pin))))
 		t := tries{
 			relays: c.relays, key: pin.Key, request: ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: body},
-			last: l.begun.Add(c.options.Timeout), end: l.begun.Add(c.maxTimeout), take: take,
+			last: l.begun.Add(c.options.Timeout), end: l.begun.Add(c.maxTimeout), take: take, claim: held,
 		}
 		return t.run(ctx)
 	})
@@ -59,6 +61,11 @@ func (l *call) viaRelay() {
 	}
 	if err == nil && !found.span.IsZero() {
 		found.held, err = found.via.versionFor(ctx, &found, kept)
+	}
+	if err == nil && (found.large() || held.isLarge()) {
+		if err = c.awaitOpener(l.deadline()); err == nil {
+			defer func() { <-c.largeOpeners }()
+		}
 	}
 	if err != nil {
 		l.Fail(err)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -67,11 +68,20 @@ func (t *tries) send(s *stream.Encapsulated, q encapsulation) {
 
 func (s *streamTry) Take(response ohttp.StreamResponse, body io.Reader) stream.Flusher {
 	s.putOffNextUpdate()
-	s.status, s.body = response.Status, make([]byte, response.Size)
-	if _, err := io.ReadFull(watchedBody{io.NopCloser(body), func(int) { s.putOffNextUpdate(); s.arriving(s.relay, s.asked) }}, s.body); err != nil {
+	body = watchedBody{io.NopCloser(body), func(int) { s.putOffNextUpdate(); s.arriving(s.relay, s.asked) }}
+	var err error
+	got := tried{encapsulation: s.encapsulation, retried: true}
+	if s.claim.admits(int64(response.Size)) {
+		s.status, s.body, got.streamed = response.Status, make([]byte, response.Size), s
+		_, err = io.ReadFull(body, s.body)
+	} else {
+		got.err = errUnopened
+		_, err = io.CopyN(io.Discard, body, int64(response.Size))
+	}
+	if err != nil {
 		s.Ended()
 	} else {
-		s.results <- tried{encapsulation: s.encapsulation, streamed: s, retried: true}
+		s.results <- got
 	}
 	return nil
 }
@@ -125,9 +135,9 @@ func (t *tries) post(ctx context.Context, q encapsulation) {
 	}
 	t.next.Reset(ohttp.HedgeAfter)
 	t.client.streams.Go(func() {
-		try := &postTry{relay: q.relay, next: t.next, arriving: t.arriving}
+		try := &postTry{relay: q.relay, next: t.next, arriving: t.arriving, claim: t.claim}
 		response, err := q.exchange.RoundTrip(t.posts, try, try.url, q.bytes)
-		t.results <- tried{encapsulation: q, retried: try.retried, response: response, err: err}
+		t.results <- tried{encapsulation: q, retried: try.retried || errors.Is(err, errUnopened), response: response, err: err}
 	})
 }
 
@@ -136,6 +146,7 @@ type postTry struct {
 	*relay
 	next     *time.Timer
 	arriving func(*relay, time.Time)
+	claim    *claim
 	// retried is set by a response with ohttp.RetriesHeader.
 	retried bool
 }
@@ -162,6 +173,7 @@ func (p *postTry) RoundTrip(request *http.Request) (*http.Response, error) {
 			p.next.Reset(ohttp.HedgeAfter)
 			p.arriving(p.relay, asked)
 		})
+		p.claim.cover(response)
 	}
 	return response, err
 }

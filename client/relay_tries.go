@@ -43,6 +43,8 @@ type tries struct {
 	take func(r *relay, response ohttp.Response) error
 	// arrived, if set, is called for each part of a response.
 	arrived func()
+	// claim is nil for an update of the records, of which only one is under way.
+	claim *claim
 
 	// order has the relays in turn, and newest is the last of some encapsulations.
 	order          []*relay
