@@ -273,7 +273,11 @@ func (x *fakeIndex) client(node int, options Options) *Client {
 	} else if options.Transport == nil {
 		options.Transport = x.network.Transport()
 	}
-	c, err := New(x.urls[node:node+1], options)
+	urls := x.urls[node : node+1]
+	if options.Relay != "" || len(options.Relays) > 0 { // which rule out a URL that may be a copy's
+		urls = []string{"https://index.invalid"}
+	}
+	c, err := New(urls, options)
 	if err != nil {
 		x.Fatal(err)
 	}

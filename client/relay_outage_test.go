@@ -146,10 +146,11 @@ func TestAPageOfRecordsMayTakeMinutesWhileItArrives(t *testing.T) {
 			g.update.Store(&page)
 			link := &middlebox{network: g.network, perKiB: 400 * time.Millisecond}
 			o := Options{Pin: g.pin(3, 8).String(), RecordsBytes: 1 << 20, Transport: &http.Transport{DialContext: link.dial}}
+			urls := []string{g.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(page) }))}
 			if relayed {
-				o.Relay = g.relay
+				urls, o.Relay = nil, g.relay
 			}
-			c, _ := New([]string{g.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(page) }))}, o)
+			c, _ := New(urls, o)
 			time.Sleep(2 * time.Minute)
 			if size, _ := c.RecordsHeld(); size == 0 {
 				t.Errorf("relayed %t: no page has arrived", relayed)

@@ -35,7 +35,7 @@ function client(respond: Respond, options: Options = { pin: pinOf(7) }, firstKey
     const response = await context.encryptResponse(await new BHttpEncoder().encodeResponse(await respond(init)))
     return frames(toHex(response), 200, 'message/ohttp-res')
   }
-  return { index: new Hushdex({ index: 'http://index.invalid', relay, fetch, ...options }), opened, keysGiven: () => keysGiven, fetch }
+  return { index: new Hushdex({ index: 'https://index.invalid', relay, fetch, ...options }), opened, keysGiven: () => keysGiven, fetch }
 }
 
 test('a request is the published one, whatever sizes the index claims', async () => {
@@ -117,7 +117,7 @@ function twoRelays(other: (next: () => Promise<Response>) => Promise<Response>, 
     if (init.method === 'POST') sent++
     return other(next)
   }
-  return { index: new Hushdex({ index: 'http://index.invalid', relay: ['https://other.invalid', relay], fetch, ...options }), sent: () => sent }
+  return { index: new Hushdex({ index: 'https://index.invalid', relay: ['https://other.invalid', relay], fetch, ...options }), sent: () => sent }
 }
 
 for (const [fault, dead, noticedMs] of [
@@ -164,7 +164,7 @@ test('relays of two indexes are refused', async () => {
 })
 
 test('an empty list of relays does not send lookups past them', () => {
-  assert.throws(() => new Hushdex({ index: 'http://index.invalid', relay: [] }), TypeError)
+  assert.throws(() => new Hushdex({ index: 'https://index.invalid', relay: [] }), TypeError)
 })
 
 const retried = { 'Hushdex-Retries': '1' }
