@@ -143,6 +143,9 @@ func New(urls []string, o Options) (_ *Client, err error) {
 		return nil, err
 	}
 	if relayed {
+		if err := checkBesideRelay(urls); err != nil {
+			return nil, err
+		}
 		c.relays, err = newRelays(c, o.Relays)
 		if err != nil {
 			return nil, err

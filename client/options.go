@@ -26,7 +26,7 @@ const MaxCandidates = 4096
 // Options adjusts a Client. The zero value gives the defaults.
 type Options struct {
 	// Relay is the URL of an Oblivious HTTP relay, which hides from the index who asks.
-	// The client then connects to nothing else, and needs no find URL.
+	// The client then connects to nothing else, and needs no find URL. It refuses one that may be a local copy's: on loopback, or of plain HTTP.
 	Relay string
 	// Relays are more of them, for the same index. Each lookup takes one at random, and leaves out those that are down.
 	Relays []string

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/redact"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -66,16 +68,33 @@ func (c *Client) unheardSources() []string {
 
 func isRemote(url string) bool { return !ohttp.IsLoopback(url) }
 
-// awaitedSources returns the URLs that must say what they are before any lookup is sent. A copy that is
-// not running cannot. So beside a copy every URL is awaited, and beside a remote URL any on loopback.
-func (c *Client) awaitedSources() []string {
-	switch unheard := c.unheardSources(); {
-	case c.usesCopy.Load():
-		return unheard
-	case slices.ContainsFunc(c.given, isRemote):
-		return slices.DeleteFunc(unheard, isRemote)
+func isPlain(url string) bool { return strings.HasPrefix(strings.ToLower(url), "http:") }
+
+// copyTraits are what sets a copy's URL apart from most of an index's: it is usually on loopback, and a copy serves no HTTPS.
+var copyTraits = []func(url string) bool{ohttp.IsLoopback, isPlain}
+
+// checkBesideRelay refuses a find URL that may be a copy's. A relay would take its lookups to the index, and asking the URL could reach that too.
+func checkBesideRelay(urls []string) error {
+	for _, has := range copyTraits {
+		if i := slices.IndexFunc(urls, has); i >= 0 {
+			return fmt.Errorf("%s may be a local copy, and with a relay every lookup would go to the index instead: give only one of the two", redact.Malformed(urls[i]))
+		}
 	}
 	return nil
+}
+
+// awaitedSources returns the URLs that must say what they are before any lookup is sent. A copy that is not running
+// cannot. So beside a copy every URL is awaited, and otherwise any that has a copy's trait which another lacks.
+func (c *Client) awaitedSources() []string {
+	unheard := c.unheardSources()
+	if c.usesCopy.Load() {
+		return unheard
+	}
+	return slices.DeleteFunc(unheard, func(url string) bool {
+		return !slices.ContainsFunc(copyTraits, func(has func(string) bool) bool {
+			return has(url) && slices.ContainsFunc(c.given, func(other string) bool { return !has(other) })
+		})
+	})
 }
 
 // settleSources follows a layout's arrival, and returns nil if lookups may be sent.

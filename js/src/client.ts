@@ -19,12 +19,12 @@ import { checkHop, encapsulate, withRelayPin } from './relay.js'
 import { Relays } from './relays.js'
 import { Retries, maxTries } from './retries.js'
 import { SlowStart } from './slow-start.js'
-import { Sources, localWaitMs } from './sources.js'
+import { Sources, checkBesideRelay, localWaitMs } from './sources.js'
 import { Tally, identityIn, nameOf } from './tally.js'
 import { withToken } from './token.js'
 
 export interface Options {
-  /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
+  /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. One on loopback or of plain HTTP is then refused, since it may be a local copy's. */
   index?: string | readonly string[]
   /** The URL of an Oblivious HTTP relay, which hides from the index who asks. Of several, each lookup takes one that is up. */
   relay?: string | readonly string[]
@@ -124,6 +124,7 @@ export class Hushdex {
     this.#urls = [options.index ?? []].flat().map((url) => checkURL(url).replace(/\/+$/, ''))
     const relays = options.relay === undefined ? undefined : [options.relay].flat().map(checkURL)
     if ((relays ?? this.#urls).length === 0) throw new TypeError('give a relay, or a find URL as index')
+    if (relays !== undefined) checkBesideRelay(this.#urls)
     if (options.allowPlainHttp !== true) relays?.forEach(checkHop)
     this.#pin = options.pin === undefined ? undefined : parsePin(options.pin)
     this.#candidates = checkRange('candidates', options.candidates ?? defaultCandidates, 4096)

@@ -7,6 +7,15 @@ import { type Reply, isLoopback } from './http.js'
  */
 export const localWaitMs = 1000
 
+/** What sets a copy's URL apart from most of an index's: it is usually on loopback, and a copy serves no HTTPS. */
+const copyTraits = [isLoopback, (url: string): boolean => /^http:/i.test(url)]
+
+/** Refuses a find URL that may be a copy's. A relay would take its lookups to the index, and asking the URL could reach that too. */
+export function checkBesideRelay(urls: readonly string[]): void {
+  if (!copyTraits.some((has) => urls.some(has))) return
+  throw new TypeError('index may be a local copy, and with a relay every lookup would go to the index instead: give only one of the two')
+}
+
 /** Keeps a reader that was given a local copy from sending lookups to the index itself. It is the twin of Go's client/sources.go. */
 export class Sources {
   readonly #urls: readonly string[]
@@ -40,9 +49,9 @@ export class Sources {
     return this.#urls.every(isLoopback)
   }
 
-  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and beside a remote URL any on loopback. */
+  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and otherwise any that has a copy's trait which another lacks. */
   #awaited(): string | undefined {
-    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has('copy') || (isLoopback(url) && !this.allLocal)))
+    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has('copy') || copyTraits.some((has) => has(url) && !this.#urls.every(has))))
   }
 
   throwIfMixed(): void {

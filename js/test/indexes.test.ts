@@ -151,3 +151,19 @@ test('a name must be well formed, and agree with the pin', () => {
   const bad = [{ expect: '' }, { expect: 'a' }, { expect: nameOf('A') }, { expect: nameOf('b'), pin: namedPin('a') }, { pin: `${namedPin('a')}a` }, { pin: `${plainPin}.${nameOf('a')}` }]
   for (const options of bad) assert.throws(() => new Hushdex({ index: 'http://index.invalid', ...options }), TypeError)
 })
+
+test('a URL that may be a copy is refused beside a relay', () => {
+  for (const index of ['http://127.0.0.1:7380', 'https://localhost', 'http://copy.invalid']) {
+    assert.throws(() => new Hushdex({ index: ['https://index.invalid', index], relay: 'https://relay.invalid' }), /may be a local copy/)
+  }
+})
+
+test('no lookup is sent while a copy on another machine is down', async () => {
+  let lookups = 0
+  const index = new Hushdex({ index: ['http://copy.invalid:1', 'https://host.invalid:2'], expect: nameOf('a'), timeout: 1000, fetch: (url, init) => {
+    lookups += Number(url.endsWith('/lookup'))
+    return respond(url.includes(':1/') ? '-' : 'a', url, init)
+  } })
+  assert.deepEqual([await outcome(index), lookups], ['unavailable', 0])
+  index.close()
+})

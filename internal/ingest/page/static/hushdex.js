@@ -1483,6 +1483,11 @@ var SlowStart = class {
 
 // src/sources.ts
 var localWaitMs = 1e3;
+var copyTraits = [isLoopback, (url) => /^http:/i.test(url)];
+function checkBesideRelay(urls) {
+  if (!copyTraits.some((has) => urls.some(has))) return;
+  throw new TypeError("index may be a local copy, and with a relay every lookup would go to the index instead: give only one of the two");
+}
 var Sources = class {
   #urls;
   #kinds = /* @__PURE__ */ new Set();
@@ -1509,9 +1514,9 @@ var Sources = class {
   get allLocal() {
     return this.#urls.every(isLoopback);
   }
-  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and beside a remote URL any on loopback. */
+  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and otherwise any that has a copy's trait which another lacks. */
   #awaited() {
-    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has("copy") || isLoopback(url) && !this.allLocal));
+    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has("copy") || copyTraits.some((has) => has(url) && !this.#urls.every(has))));
   }
   throwIfMixed() {
     if (this.#kinds.size < 2) return;
@@ -1597,6 +1602,7 @@ var Hushdex = class {
     this.#urls = [options.index ?? []].flat().map((url) => checkURL(url).replace(/\/+$/, ""));
     const relays = options.relay === void 0 ? void 0 : [options.relay].flat().map(checkURL);
     if ((relays ?? this.#urls).length === 0) throw new TypeError("give a relay, or a find URL as index");
+    if (relays !== void 0) checkBesideRelay(this.#urls);
     if (options.allowPlainHttp !== true) relays?.forEach(unavailable);
     this.#pin = options.pin === void 0 ? void 0 : parsePin(options.pin);
     this.#candidates = checkRange("candidates", options.candidates ?? defaultCandidates, 4096);
