@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -102,19 +103,23 @@ func TestLookupsThroughARelay(t *testing.T) {
 	untouched := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a reader contacted the index") }))
 	defer untouched.Close()
 	content := cid.NewCidV1(cid.Raw, hashes[1]).String()
-	flags := []string{"--index", untouched.URL, "--relay", ways[0].Relay}
+	flags := []string{"--index", "https://index.invalid", "--relay", ways[0].Relay}
+	watched := []string{"env", "HTTPS_PROXY=" + untouched.URL, "https_proxy=", localtest.Binary(t)} // the only way to that address
 	provider := findPatiently(t, direct, hashes[1])[0].Provider.String()
-	if o := hushdexFind(t, append([]string{content, "--pin", pin}, flags...)...); o.code != 0 || !strings.Contains(o.stdout, provider) {
+	if o := answerOf(t, slices.Concat(watched, []string{"find", content, "--pin", pin}, flags)...); o.code != 0 || !strings.Contains(o.stdout, provider) {
 		t.Errorf("%+v", o)
 	}
-	gateway := startDaemon(t, append([]string{localtest.Binary(t), "gateway", "--listen", "127.0.0.1:0"}, flags...)...)
+	gateway := startDaemon(t, slices.Concat(watched, []string{"gateway", "--listen", "127.0.0.1:0"}, flags)...)
 	for _, path := range []string{"/routing/v1/providers/", "/cid/"} {
 		if r := getAnswer(t, strings.TrimSpace(gateway.await(`http://\S+\n`))+path+content); !bytes.Contains(r.body, []byte(provider)) {
 			t.Errorf("%s: %s %s", path, r.Status, r.body)
 		}
 	}
-	if o := hushdex(t, "find", content, "--index", untouched.URL, "--relay", ways[1].Relay); o.code != 2 || !strings.Contains(o.stderr, "no pin was given") {
+	if o := run(t, append(watched, "find", content, "--index", "https://index.invalid", "--relay", ways[1].Relay)...); o.code != 2 || !strings.Contains(o.stderr, "no pin was given") {
 		t.Errorf("with neither a pin nor a relay that passes the key on: %+v", o)
+	}
+	for _, command := range [][]string{{"find", content}, {"gateway", "--check"}} {
+		ends(t, 2, "may be a local copy", append(command, "--index", untouched.URL, "--relay", ways[0].Relay)...)
 	}
 }
 
