@@ -297,6 +297,9 @@ func (c *Catalog) bytesSince(at index.Position) int64 { return c.member.BytesSin
 func (c *Catalog) askUpkeep(settled index.Position, mayConvert bool) (answer upkeep.Answer) {
 	if c.member.View(func(t table.Reader, _ uint64) {
 		answer.Command, answer.Urgent = c.cfg.Ledger.Upkeep(t, settled, mayConvert)
+		if command := c.unloggedLoss(t); command != nil {
+			answer.Command, answer.Urgent = command, true
+		}
 		answer.Small, answer.Tombstones = c.cfg.Ledger.SmallContexts(t), c.cfg.Ledger.Tombstones(t)
 	}) != nil {
 		return upkeep.Answer{} // A table that cannot be read makes this member hand over, and the log says why.

@@ -1,11 +1,16 @@
 package catalog
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
+	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -61,5 +66,21 @@ func TestWorkersWaitUntilTheLogSaysThatARestoreHasLostSteps(t *testing.T) {
 	}
 	if late = false; !offer(auth.Ingest) {
 		t.Fatal("workers still wait")
+	}
+}
+
+func TestTheLedgerLearnsOfStepsThatAnEarlierReleasesRestoreHasLost(t *testing.T) {
+	for _, accepted := range []bool{false, true} {
+		s := newStage(t)
+		err := s.restore(s.mustBackUp(s.startClient("operator", auth.Admin, s.members...)), func(t table.Writer) error {
+			lineage.Resume(t, accepted) // which is all that release ab2859b0 wrote of it
+			return cmp.Or(Resume(t), archiving.Attachment{Attachment: archive.Attachment{ID: 1, Writer: 1}, Detached: true}.Apply(t))
+		})
+		s.w.Run(15 * time.Second)
+		_, l := s.leader()
+		var lost bool
+		if err := cmp.Or(err, l.member.View(func(t table.Reader, _ uint64) { lost = rows.Open(t, nil).Globals().OrderLost })); err != nil || lost != accepted {
+			t.Errorf("with --accept-rollback %v, the order is lost: %v; %v", accepted, lost, err)
+		}
 	}
 }

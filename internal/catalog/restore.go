@@ -115,3 +115,12 @@ func Resume(t table.Writer) error {
 	t.Set(logstate.StateKey, s.Encode())
 	return degraded.Apply(t)
 }
+
+// unloggedLoss returns the step that a restore from an archive with --accept-rollback still needs, or nil. Releases up to ab2859b0 told the ledger
+// nothing of the steps that it lost, but did leave the operator's acceptance. That row is not in the log, so only a step may act on it.
+func (c *Catalog) unloggedLoss(t table.Reader) []byte {
+	if _, archived := t.Get(archiving.Key); !archived || !lineage.LossAccepted(t) {
+		return nil
+	}
+	return c.cfg.Ledger.LoseOrder(t)
+}

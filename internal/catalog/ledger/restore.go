@@ -73,6 +73,14 @@ func Stores(t table.Reader, id peer.ID) bool {
 // that, and no outcome may depend on it: an archive that is replayed from an earlier copy lacks a restore's edits.
 func NoteLostSteps(t table.Writer) { t.Set(rows.Key(rows.LostStepsSpace), nil) }
 
+// LoseOrder implements control.Ledger.
+func (Ledger) LoseOrder(t table.Reader) []byte {
+	if s := open(t); frozen(s) || s.Globals().OrderLost {
+		return nil
+	}
+	return coding.Encode(&wire.Logged{Command: &wire.Upkeep{LostSteps: true}})
+}
+
 // LeaveOut tells a restored table of a chain that it does not follow where its original later did.
 func LeaveOut(t table.Writer, l wire.LeftOut) {
 	x := restoring(t)

@@ -185,6 +185,8 @@ type Ledger interface {
 	Upkeep(t table.Reader, settled index.Position, mayConvert bool) (command []byte, urgent bool)
 	// LostSteps reports whether a restore has lost steps, and upkeep has yet to put that in the log. No worker's step may come before then.
 	LostSteps(t table.Reader) bool
+	// LoseOrder returns the command that puts such a loss in the log, or nil if one is there, or the rules have none.
+	LoseOrder(t table.Reader) []byte
 	// Settings returns those that the operator has put in the log. Only an operator's step changes them.
 	Settings(t table.Reader) settings.Values
 	// Tombstones tells whether removals leave any.
