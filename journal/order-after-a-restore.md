@@ -80,4 +80,4 @@ A rebuild that reads a shared chain first held: it orders only the providers tha
 - The true order. An acceptance lasts, so it also covers older advertisements that the chain serves only later, unless a worker has noted them.
 - A removal that only a lost worker knew. Its content stays listed until its chain is applied.
 - That a release before 202b94c once restored the index, since those left no lineage row. Their reindex read every chain from its start, in any order, as a new index does. Making every old index wait would not undo that.
-- That a release up to ab2859b0 restored an archive with `--accept-rollback`. That row is not in the log, so the rise must not depend on it.
+- That a release up to ab2859b0 restored an archive with `--accept-rollback`, if a later restore has deleted that acceptance. [Otherwise the leader finds it](bugs/earlier-restore-loses-order.md).

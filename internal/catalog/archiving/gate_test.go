@@ -434,3 +434,12 @@ func TestAnUnconfirmedLogPutsNoSegmentIntoTheArchiveThatIsMountedOverIt(t *testi
 	r.unshared = false
 	r.publishStep()
 }
+
+func TestASnapshotThatWaitsForTheTableSaysSo(t *testing.T) {
+	r := newRig(t, 1)
+	r.store.prefix.Store(new(string(archive.TableCopy)))
+	r.untilProblem("no room")
+	if s, err := r.Snapshot(0); err != nil || !strings.Contains(s.Obstacle, "no room") {
+		t.Fatalf("it is %+v, with %v", s, err)
+	}
+}

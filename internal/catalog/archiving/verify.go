@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -117,6 +118,9 @@ func (g *Gate) Snapshot(from uint64) (control.Snapshot, error) {
 	s := control.Snapshot{From: from, Percent: c.percent(), Obstacle: g.obstacle()}
 	if err := c.obstacle(); err != nil && s.Obstacle == "" {
 		s.Obstacle = err.Error()
+	}
+	if p := g.progress(); p.Table.Manifest == nil && p.TableTrouble != nil && s.Obstacle == "" {
+		s.Obstacle = fmt.Sprint("it waits for a copy of the catalog's table: ", p.TableTrouble)
 	}
 	if c.tail.Number != 0 {
 		s.From = c.want(from)
