@@ -3,6 +3,7 @@ package publisher
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +14,11 @@ import (
 )
 
 // A stray is a temporary context that a lost branch has left at the index. It may be all that holds some of its target's content.
-// So it goes only once this Publisher has removed or replaced the target. No other removal counts, since it may be older than that branch.
+// So it goes only after a removal or replacement of the target that is newer than that branch: one that this Publisher has made,
+// or one that the index has applied since it left that branch.
+
+var errStrayStays = errors.New("the index still lists content of the context under a temporary one, from a replacement that the folder lacks " +
+	"and that may be newer than this change: remove or replace the context again")
 
 // withdrawals are the removals and replacements whose strays a sweep has yet to look for, by familyOf.
 type withdrawals struct {
@@ -22,6 +27,8 @@ type withdrawals struct {
 	owed map[string]bool
 	// cleared has the last advertisement that removed a stray.
 	cleared map[string]cid.Cid
+	// kept has those whose strays stay. It is nil until a sweep has looked.
+	kept map[string]bool
 }
 
 func newWithdrawals() *withdrawals {
@@ -46,9 +53,13 @@ func (w *withdrawals) pending() map[string]bool {
 	return maps.Clone(w.owed)
 }
 
-func (w *withdrawals) finish(done map[string]bool, cleared map[string]cid.Cid) {
+func (w *withdrawals) finish(done map[string]bool, cleared map[string]cid.Cid, kept []Context) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.kept = map[string]bool{}
+	for _, stray := range kept {
+		w.kept[familyOf(stray.ContextID)] = true
+	}
 	for family := range done {
 		delete(w.owed, family)
 	}
@@ -56,13 +67,16 @@ func (w *withdrawals) finish(done map[string]bool, cleared map[string]cid.Cid) {
 }
 
 // await returns the advertisement that removes a withdrawn context's strays, or cid.Undef once it is known to have none.
+// It returns errStrayStays if it has some, and no withdrawal is owed.
 func (w *withdrawals) await(ctx context.Context, target []byte) (cid.Cid, error) {
 	for family := tag(target); ; {
 		w.mu.Lock()
 		_, owed := w.owed[family]
-		ad := w.cleared[family]
+		ad, looked, stays := w.cleared[family], w.kept != nil, w.kept[family]
 		w.mu.Unlock()
-		if !owed {
+		if !owed && stays {
+			return cid.Undef, errStrayStays
+		} else if !owed && looked {
 			return ad, nil
 		}
 		select {
@@ -71,6 +85,19 @@ func (w *withdrawals) await(ctx context.Context, target []byte) (cid.Cid, error)
 		case <-time.After(pollInterval):
 		}
 	}
+}
+
+// followsLostBranches reports whether the index has applied ad since it last left another branch, and is still on this one.
+func (p *Publisher) followsLostBranches(ctx context.Context, ad cid.Cid) (bool, error) {
+	var applied struct {
+		Indexed bool
+		Since   time.Time
+	}
+	if err := p.index.get(ctx, &applied, nil, "sync/status/ad", ad.String()); err != nil {
+		return false, err
+	}
+	seen, err := p.index.reading(ctx, p.ID())
+	return applied.Indexed && !seen.Forked.IsZero() && !applied.Since.Before(seen.Forked) && seen.Head.Defined() && p.Has(seen.Head), err
 }
 
 // removeStrays returns the removals of a target's strays, which are among some temporary contexts.

@@ -144,7 +144,7 @@ func (s *sweep) remove(ctx context.Context) (bool, error) {
 		cleared[familyOf(id)] = ids[0]
 	}
 	s.strays, s.refilled = kept, nil
-	s.withdrawals.finish(done, cleared)
+	s.withdrawals.finish(done, cleared, kept)
 	return len(gone) > 0, nil
 }
 

@@ -32,7 +32,7 @@ func (p *Publisher) Wait(ctx context.Context, ad cid.Cid) error {
 	if err != nil || !first.Remove {
 		return err
 	}
-	return p.waitForStrays(ctx, status, first.ContextID)
+	return p.waitForStrays(ctx, ad, status, first.ContextID)
 }
 
 func (p *Publisher) waitFor(ctx context.Context, ad cid.Cid) (Status, error) {
@@ -43,12 +43,19 @@ func (p *Publisher) waitFor(ctx context.Context, ad cid.Cid) (Status, error) {
 	return p.waiters.wait(ctx, ad, head)
 }
 
-// waitForStrays takes the status that ended the withdrawal of a context.
-func (p *Publisher) waitForStrays(ctx context.Context, status Status, target []byte) error {
+// waitForStrays takes the advertisement that began the withdrawal of a context, and the status that ended it.
+func (p *Publisher) waitForStrays(ctx context.Context, began cid.Cid, status Status, target []byte) error {
 	if !status.listed() {
 		return nil
 	}
 	ad, err := p.withdrawals.await(ctx, target)
+	if errors.Is(err, errStrayStays) { // The withdrawal is an earlier process's.
+		if newer, unknown := p.followsLostBranches(ctx, began); !newer {
+			return errors.Join(err, unknown)
+		}
+		p.withdrawals.note([]Change{{ContextID: target, Replace: true}})
+		ad, err = p.withdrawals.await(ctx, target)
+	}
 	if ad.Defined() {
 		if _, err = p.waitFor(ctx, ad); p.chain.isForgotten(err) {
 			return nil
@@ -86,7 +93,7 @@ func (p *Publisher) waitForReplacement(ctx context.Context, first *fetch.Adverti
 			case bytes.Equal(ad.ContextID, target):
 				emptied = true
 			case moved:
-				return p.waitForStrays(ctx, status, target)
+				return p.waitForStrays(ctx, first.CID, status, target)
 			case successor.Defined(): // which withdraws the old content in this one's place
 				return p.Wait(ctx, successor)
 			case i+1 == len(stages):

@@ -45,6 +45,8 @@ type indexer struct {
 	name string
 	// forked is given with it too.
 	forked time.Time
+	// since is when it says that it has applied each advertisement.
+	since time.Time
 	// notResent is content that a reset has yet to count again.
 	notResent string
 	// backlog is what it has yet to apply.
@@ -112,7 +114,10 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case x.plain: // no sync is under way
 	case isAd:
-		answer = x.status(ad)
+		answer = struct {
+			publisher.Status
+			Since time.Time
+		}{x.status(ad), x.since}
 	case strings.HasSuffix(r.URL.Path, "/contexts"):
 		var page publisher.ContextPage
 		for _, id := range slices.Sorted(maps.Keys(x.contexts)) {

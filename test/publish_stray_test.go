@@ -1,7 +1,9 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +33,31 @@ func TestARestoredServiceWithdrawsAStrayWithItsTarget(t *testing.T) {
 			check(x.service(publisher.Config{Dir: dir}).apply(change))
 			x.expect(want)
 		})
+	}
+}
+
+func TestWaitConfirmsNoEarlierWithdrawalBesideAStray(t *testing.T) {
+	for left, change := range map[string]publisher.Change{"": siteGoes, "site:d": siteGets("d", true)} {
+		for _, afterFork := range []bool{true, false} {
+			t.Run(fmt.Sprint(left, afterFork), func(t *testing.T) {
+				x, dir := startSite(t)
+				x.cutAtListing(copyOf(t, dir), "--context site --replace", "ac")
+				x.with(func() {
+					if x.stays, x.forked, x.since = "", time.Unix(2, 0), time.Unix(1, 0); afterFork {
+						x.since = time.Unix(3, 0)
+					}
+				})
+				earlier := must(publisher.Open(publisher.Config{Dir: dir, Ingest: x.url, URL: "http://provider.invalid"}))
+				ad := must(earlier.Publish(t.Context(), change))[0].Ad()
+				s := x.service(publisher.Config{Dir: dir})
+				if err := s.Wait(s.ctx, ad); afterFork {
+					check(err)
+					x.expect(left)
+				} else if err == nil || !strings.Contains(err.Error(), "remove or replace the context again") {
+					t.Fatalf("Wait gives %v", err)
+				}
+			})
+		}
 	}
 }
 

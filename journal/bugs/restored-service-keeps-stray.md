@@ -8,6 +8,6 @@ Found by a model that did not write the code.
 
 **Fix.** `Publish` notes each removal and replacement in memory. One sweep, which `Run` and `Settle` share, then removes that context's strays, and `Wait` waits for it. `Run` logs the others.
 
-**Limit.** A removal that an earlier process saved does not count, since it may be older than the lost branch. The stray is then logged, and the removal must be repeated.
+**Limit.** A removal that an earlier process saved does not count, since it may be older than the lost branch. The stray is then logged, and the removal must be repeated. [A later fix](restart-forgets-stray.md) has `Wait` decide that.
 
 **Test.** `TestARestoredServiceWithdrawsAStrayWithItsTarget`.
