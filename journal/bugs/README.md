@@ -43,6 +43,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [cached-head-undoes-removal](cached-head-undoes-removal.md) | A cached head made a reindex or a rebuild undo changes. |
 | [cancel-deletes-moved-copy](cancel-deletes-moved-copy.md) | A cancel had a move's target delete the only copies. |
 | [cancelled-mend-deletes-last-copy](cancelled-mend-deletes-last-copy.md) | A node deleted its group's last copy by a map that had been cancelled. |
+| [caps-count-the-wrong-requests](caps-count-the-wrong-requests.md) | Caps missed retries and wide lookups, and counted a relay's downloads. |
 | [car-ends](car-ends.md) | `publish` took a part of a CAR stream for the whole. |
 | [catalog-learns-crowded-bucket](catalog-learns-crowded-bucket.md) | The catalog learnt that a crowded bucket had been asked for. |
 | [chains-await-each-other](chains-await-each-other.md) | Chains that were read anew waited for each other, or for an empty one, for good. |
@@ -89,6 +90,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [election-restarts-table-copy](election-restarts-table-copy.md) | Writing the table's copy to the archive starts again at each election. |
 | [elections-restart-reading](elections-restart-reading.md) | Frequent elections kept a large copy from ever counting. |
 | [elections-restart-wait](elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
+| [empty-fallback-ends-the-search](empty-fallback-ends-the-search.md) | A fallback that named nobody could end the search. |
 | [empty-folders-answer-nobody](empty-folders-answer-nobody.md) | A restart on empty folders founded a new index that said nobody has anything. |
 | [empty-lines-escape-header-limit](empty-lines-escape-header-limit.md) | Empty lines before a request escaped the limits on headers. |
 | [empty-member-ends-terms](empty-member-ends-terms.md) | Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one. |
@@ -136,10 +138,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [full-worker-holds-removal-unseen](full-worker-holds-removal-unseen.md) | A worker's full disk held up removals while status was Healthy. |
 | [gaps-with-a-partial-mirror](gaps-with-a-partial-mirror.md) | Where a mirror spoke for only some providers, a chain waited for good at a removal, or hid content for a while. |
 | [gateway-cut-looks-whole](gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
+| [gateways-filters-trust-too-much](gateways-filters-trust-too-much.md) | `--public-addrs` kept local names, and `--providers` trusted a line that was commented out. |
 | [going-back-drops-quota-reset](going-back-drops-quota-reset.md) | Going back in time dropped a reset that had lowered a quota. |
 | [going-back-drops-unlist](going-back-drops-unlist.md) | Going back in time dropped the command that had stopped a thief. |
 | [gossip-back-off](gossip-back-off.md) | Workers came back to a gossip peer up to five minutes after it did. |
 | [gossip-queue-reorders](gossip-queue-reorders.md) | The queue of gossiped announces could deliver the newest one early. |
+| [guarantee-outlives-its-key](guarantee-outlives-its-key.md) | A connection kept a key's floor after its revocation, and for a proxy's other readers. |
 | [hamt-rate-limit](hamt-rate-limit.md) | A HAMT never got through a publisher's rate limit. |
 | [hamt-restarts-at-each-refusal](hamt-restarts-at-each-refusal.md) | A HAMT never got past a rate limit that answers 403. |
 | [hand-over-holds-up-changes](hand-over-holds-up-changes.md) | A hand-over whose groups had failed held up takedowns in every group. |
@@ -147,6 +151,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [healthy-with-dead-worker](healthy-with-dead-worker.md) | Status said Healthy with a dead worker, or with one or two members. |
 | [helia-hides-errors](helia-hides-errors.md) | Through Helia, a failed lookup looked like content that nobody has. |
 | [history-lacks-forget](history-lacks-forget.md) | The history lacked `front forget`. |
+| [hot-hash-kills-relayed-gateway](hot-hash-kills-relayed-gateway.md) | One hot hash got a gateway behind a relay killed for memory. |
 | [http2-header-limits](http2-header-limits.md) | HTTP/2 did not keep the stated limits on a request's header and time. |
 | [huge-chain-rows](huge-chain-rows.md) | A publisher could store megabytes with its chain, and the sweep then ended every member. |
 | [huge-hamt-node](huge-hamt-node.md) | A HAMT node far past its limit stopped its chain. |
@@ -305,6 +310,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reindex-recalls-the-thief](reindex-recalls-the-thief.md) | A reindex repeated a theft that going back in time had undone. |
 | [reindex-reverts-protocol](reindex-reverts-protocol.md) | After a reindex, a run took a context's protocol from the operator's backup. |
 | [relay-mixes-indexes](relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
+| [relay-overrides-local-copy](relay-overrides-local-copy.md) | Lookups went to the index although the reader was given a local copy. |
 | [relieved-group-stays-full](relieved-group-stays-full.md) | After `group add` on disks that mostly held other files, the old group served nothing. |
 | [removal-drops-new-address](removal-drops-new-address.md) | After a skip, `--remove` silently dropped the new `--addr`. |
 | [removal-held-behind-addition](removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
@@ -328,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [rereading-decides-anew](rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
 | [reset-after-fork-rejudges](reset-after-fork-rejudges.md) | A reset after a fork decided rights and skips anew. |
+| [restart-forgets-stray](restart-forgets-stray.md) | After a restart, `Wait` confirmed a withdrawal whose content stayed listed. |
 | [restart-under-load-crashes-node](restart-under-load-crashes-node.md) | A node that started under load could crash with a nil pointer. |
 | [restart-unwatches-hung-url](restart-unwatches-hung-url.md) | A worker's restart let go-libipni's reader through to a URL that was known to hang. |
 | [restarted-chain-repeats](restarted-chain-repeats.md) | A restarted chain that repeated its old advertisements was acknowledged with no effect. |
@@ -356,7 +363,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [returning-worker-omits-sibling](returning-worker-omits-sibling.md) | A worker that missed a forced opening left out what another reindex of the same backup had removed. |
 | [returning-worker-revives-removed](returning-worker-revives-removed.md) | A chain that turned up after a forced opening revived or removed content. |
 | [reused-address-empties-stock-answers](reused-address-empties-stock-answers.md) | A reused address made go-libipni's reader say "nobody" while a group was down. |
+| [revoked-key-outlives-its-check](revoked-key-outlives-its-check.md) | A request that an old list of keys had let in was answered after the revocation. |
 | [revoked-mirror-catches-up](revoked-mirror-catches-up.md) | A revoked mirror counted as caught up for its provider. |
+| [revoking-shows-silent-provider](revoking-shows-silent-provider.md) | Revoking a silent host brought its provider back into answers. |
 | [rollback-before-publication](rollback-before-publication.md) | After a rollback of every member to just before a publication, nodes answered from the past. |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Nodes that were down agreed with a rolled-back catalog, and a rollback or an old backup forgot a panel. Both now reach disks that a later leader must hear. |
 | [rolling-moves-stall](rolling-moves-stall.md) | One death stopped acknowledgements for 36 s after the node's peers had been moved. |
@@ -373,6 +382,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [server-ends-sound-connections](server-ends-sound-connections.md) | An overloaded server ended sound connections under their requests. |
 | [serving-host-adds-itself](serving-host-adds-itself.md) | A host that may only serve could list itself, or change its provider's port. |
 | [serving-host-forges-removal](serving-host-forges-removal.md) | A host that may only serve could remove any context. |
+| [settings-silently-misread](settings-silently-misread.md) | Settings were silently misread. |
 | [shared-block-stops-chain](shared-block-stops-chain.md) | One block in 40,000 contexts stopped an honest provider. |
 | [shared-work-panic-ends-process](shared-work-panic-ends-process.md) | A panic in the work that lookups share ended the process. |
 | [sick-node-stalls-move](sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
@@ -449,6 +459,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [verify-passes-damaged-history](verify-passes-damaged-history.md) | Damage to the archive's history passed `verify`, and an election forgot any damage. |
 | [wait-for-silent-node](wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
 | [way-back-undoes-takedowns](way-back-undoes-takedowns.md) | Going back to an earlier release undid takedowns in silence. |
+| [web-page-reads-private-copy](web-page-reads-private-copy.md) | A web page could read a private index through its visitor's copy or gateway. |
 | [window-widens-slowly](window-widens-slowly.md) | A lookup behind 255 that wait was held up for 42 ms, and its test had been loosened. |
 | [woken-node-ignores-the-catalog](woken-node-ignores-the-catalog.md) | A node that woke from a pause kept its lease after hearing that it had ended. |
 | [workers-lose-large-packets](workers-lose-large-packets.md) | Nothing was acknowledged while large packets were lost between a worker and the leader. |

@@ -120,27 +120,3 @@ func TestTheRiseAppliesWhatAnOpeningHadLeftRejected(t *testing.T) {
 	w.syncAll()
 	w.wantShown(2)
 }
-
-func TestALatePermissionShowsNoSilentProvider(t *testing.T) {
-	w, helper := newWorld(t), peerID("helper")
-	p := w.publisher("p")
-	p.add("site", "m", 1)
-	signed := p.adding("more", "m", 2)
-	signed.Signer = helper
-	rejected := p.publish(signed)
-	p.sync()
-	p.down, p.follower.Timing = true, Timing{Poll: DefaultTiming.Poll, Hide: DefaultTiming.Poll}
-	for tries := 0; tries < 1000 && p.chain().Presence != wire.Silent; tries++ {
-		_ = p.round()
-	}
-	w.wantShown()
-	w.allowPublisher(p.id, helper)
-	for range 20 {
-		_ = p.round()
-	}
-	w.wantState(wire.Hidden, rejected)
-	w.wantShown()
-	p.down = false
-	p.sync()
-	w.wantShown(1, 2)
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // Review hides or shows a provider, by its policy and the most present of its publishers.
@@ -27,10 +28,16 @@ func Review(x *rows.Tx, id peer.ID) {
 	if best == wire.Present && p.Refetch.Deleted() {
 		refetch.WelcomeBack(x, id)
 	}
-	content.SetHidden(p, best == wire.Silent || p.Refetch.Deleted() || x.Policy(id).Standing == operator.Denied)
+	silent := best == wire.Silent || best != wire.Present && p.Hidden && x.Under(version.Eighth) && revokedIsSilent(x.State, id)
+	content.SetHidden(p, silent || p.Refetch.Deleted() || x.Policy(id).Standing == operator.Denied)
 	if p.Hidden {
 		recovery.HoldBack(x, id)
 	}
+}
+
+// revokedIsSilent reports whether a provider may be hidden for the silence of a publisher that it no longer has. Revoking that is no sign of life.
+func revokedIsSilent(s *rows.State, id peer.ID) bool {
+	return slices.ContainsFunc(s.Policy(id).Revoked, func(publisher peer.ID) bool { return s.Chain(publisher).Presence >= wire.Silent })
 }
 
 // DeleteIfGone drops a provider's entries if all its publishers are Gone, and reports whether it did.
