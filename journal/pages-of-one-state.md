@@ -13,7 +13,7 @@
 
 With these, `catalog/backup-mixes-states` had 14 of 14 backups succeed, and restored one whole. In the unit test, links of 0.26 to 8 Mbit/s carry the table with at most a quarter sent twice.
 
-A leader of 7273c2bc refuses the new request as malformed, and its pages name no state. Refusing to go on would stop backups and `admin/orders` in the middle of an upgrade. So the reader sends that leader the first request at most once, with a new ID for each try. Only one state then has the ID, and any other route gets an error. On a slow link such a backup may fail, but it cannot mix.
+A leader of 7273c2bc refuses the new request as malformed, and its pages name no state. Refusing to go on would stop backups and `admin/orders` in the middle of an upgrade. So the reader sends that leader the first request at most once, with a new ID for each try. Only one state then has the ID, and any other route gets an error. On a slow link such a backup fails, but it cannot mix: at 3 Mbit/s, 17 of 17 failed.
 
 ## The other paged reads
 
@@ -26,6 +26,6 @@ A leader of 7273c2bc refuses the new request as malformed, and its pages name no
 
 ## Detecting an earlier release's mixed backup
 
-Such a file has no trace of its pages' states. But a provider's row counts its contexts and hashes, and the globals count all contexts and know the newest generation. A restore compares those with the contexts' rows. No recorded or generated tape has a state that fails this check.
+Such a file has no trace of its pages' states. But a provider's row counts its contexts and hashes, and the globals count all contexts and know the newest generation. A restore compares those with the contexts' rows. That alone passed the first real file that we tried, whose provider added one context for each that it removed. So the restore also demands that each recent advertisement's context is there, or is known to have ended. No recorded or generated tape has a state that fails this check.
 
 It cannot see a mix in which only other rows differ, such as a chain's cursor or the policy, nor any mixed `admin/orders`. So take a new backup after upgrading.

@@ -94,6 +94,7 @@ func TestABackupThatIsSeenToMixStatesIsRestoredOnlyOnTheOperatorsWord(t *testing
 		head, tail table.Rows
 		from       []byte
 	}{
+		"the contexts are from the past":   {after, before, rows.Key(rows.ContextSpace)},
 		"a removed context is back":        {before, after, rows.ContextKey(1, []byte("b"))},
 		"a live context is missing":        {after, before, rows.ContextKey(1, []byte("b"))},
 		"the contexts are from the future": {before, after, rows.Key(rows.ContextSpace)},
