@@ -22,7 +22,7 @@ type pagingLeader struct {
 	env loop.Env
 	// released makes it a leader of release 7273c2bc, to which each request comes by a new way: every first request fixes another state.
 	released bool
-	// firstDelay is added to the time of the first reply.
+	// firstDelay is added to the time of each reply with a first page. Only one of them can time out.
 	firstDelay     time.Duration
 	bytesPerSecond int
 	state          TableState
@@ -54,7 +54,9 @@ func (l *pagingLeader) Receive(m loop.Message) {
 		if start+size < tableSize {
 			page.Next = codec.AppendUint(nil, start+size)
 		}
-		reply.Body, delay, l.firstDelay = q.EncodeReply(page), l.firstDelay, 0
+		if reply.Body = q.EncodeReply(page); q.First == nil {
+			delay, l.firstDelay = l.firstDelay, l.firstDelay%CallTimeout
+		}
 	}
 	l.sent += len(reply.Body)
 	l.busyUntil = max(l.busyUntil, l.env.Now()) + time.Duration(len(reply.Body))*time.Second/time.Duration(l.bytesPerSecond)
@@ -107,11 +109,7 @@ func TestAPageOfAnotherStateIsRefused(t *testing.T) {
 
 func TestPagesOfAReleasedLeaderAreOneStateHoweverLateTheFirstIs(t *testing.T) {
 	for _, late := range []time.Duration{0, 1500 * time.Millisecond, 3 * time.Second, 9 * time.Second} {
-		// The reply to any repeat takes longer still, so the first reply is the one that counts.
 		l := &pagingLeader{released: true, bytesPerSecond: 1 << 30, firstDelay: late}
-		if late < 2*time.Second {
-			l.bytesPerSecond = 1 << 20
-		}
 		if states, err := readTable(t, l, func(int) {}); err != nil || len(states) != 1 {
 			t.Errorf("with a first page that is %v late it has read %v, and ended with %v", late, states, err)
 		}
