@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -34,6 +36,8 @@ type bucket struct {
 	*blob.Bucket
 	patience  time.Duration
 	doublings *atomic.Int32
+	// listsOnlyFolders is set for Amazon's directory buckets, which take no other prefix.
+	listsOnlyFolders bool
 }
 
 // OpenBucket returns the bucket at an s3 URL from Parse, for objects that are too large for a Store.
@@ -53,7 +57,7 @@ func openBucket(ctx context.Context, u *url.URL, patience time.Duration) (Store,
 	if err != nil {
 		return nil, err
 	}
-	return bucket{b, patience, new(atomic.Int32)}, nil
+	return bucket{b, patience, new(atomic.Int32), isDirectoryBucket(u)}, nil
 }
 
 func (b bucket) Create(ctx context.Context, name string, data []byte) error {
@@ -85,7 +89,45 @@ type download struct {
 	cut bool
 }
 
-func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
+// errUnproven is a 404, which any gateway on the way may have sent.
+var errUnproven = errors.New("the store answers that there is no such object")
+
+// proveAbsence makes a call that may end in errUnproven, and returns ErrNotFound in place of that only if a listing lacks the name.
+func (b bucket) proveAbsence(ctx context.Context, name string, call func() error) error {
+	for range 2 { // The object may have been written since the first.
+		if err := call(); !errors.Is(err, errUnproven) {
+			return err
+		}
+		prefix := name
+		if b.listsOnlyFolders {
+			prefix, _ = path.Split(name)
+		}
+		if names, err := b.list(ctx, prefix); err != nil {
+			return fmt.Errorf("%s: %w, but does not list its objects: %w", name, errUnproven, err)
+		} else if !slices.Contains(names, name) {
+			return ErrNotFound
+		}
+	}
+	return fmt.Errorf("%s: %w, but lists it", name, errUnproven)
+}
+
+// unproven returns errUnproven for a 404, and any other error as it is.
+func unproven(err error) error {
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return errUnproven
+	}
+	return err
+}
+
+func (b bucket) Get(ctx context.Context, name string) (data []byte, err error) {
+	err = b.proveAbsence(ctx, name, func() error {
+		data, err = b.get(ctx, name)
+		return err
+	})
+	return data, err
+}
+
+func (b bucket) get(ctx context.Context, name string) ([]byte, error) {
 	d := download{bucket: b, name: name}
 	for cuts, furthest := 1, 0; ; cuts++ {
 		err := untilSilent(ctx, b.patience, d.readRest)
@@ -101,10 +143,8 @@ func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
 func (d *download) readRest(ctx context.Context) error {
 	d.cut = false
 	r, err := d.NewRangeReader(ctx, d.name, int64(d.data.Len()), -1, nil)
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		return ErrNotFound
-	} else if err != nil {
-		return err
+	if err != nil {
+		return unproven(err)
 	}
 	defer r.Close()
 	if r.Size() > MaxSize {
@@ -122,28 +162,33 @@ func (d *download) readRest(ctx context.Context) error {
 	return err
 }
 
-func (b bucket) Exists(ctx context.Context, name string) (exists bool, err error) {
-	err = untilSilent(ctx, b.patience, func(ctx context.Context) error {
-		exists, err = b.Bucket.Exists(ctx, name)
-		return err
+func (b bucket) Exists(ctx context.Context, name string) (bool, error) {
+	err := b.proveAbsence(ctx, name, func() error {
+		return untilSilent(ctx, b.patience, func(ctx context.Context) error {
+			_, err := b.Attributes(ctx, name)
+			return unproven(err)
+		})
 	})
-	return exists, err
+	return err == nil, unlessNotFound(err)
 }
 
-func (b bucket) List(ctx context.Context, folder string) (names []string, err error) {
+func (b bucket) List(ctx context.Context, folder string) ([]string, error) {
+	names, err := b.list(ctx, folder)
+	return slices.DeleteFunc(names, func(name string) bool { return name == folder }), err // Some tools store an empty object for a folder.
+}
+
+func (b bucket) list(ctx context.Context, prefix string) (names []string, err error) {
 	for token := blob.FirstPageToken; len(token) > 0; {
 		var page []*blob.ListObject
 		err = untilSilent(ctx, b.patience, func(ctx context.Context) error {
-			page, token, err = b.ListPage(ctx, token, listPageSize, &blob.ListOptions{Prefix: folder, Delimiter: "/"})
+			page, token, err = b.ListPage(ctx, token, listPageSize, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
 			return err
 		})
 		if err != nil { // also io.EOF, which a dropped connection wraps
 			return nil, err
 		}
 		for _, item := range page {
-			if item.Key != folder { // Some tools store an empty object for a folder.
-				names = append(names, item.Key)
-			}
+			names = append(names, item.Key)
 		}
 	}
 	slices.Sort(names) // S3's directory buckets list in no order.
@@ -151,9 +196,14 @@ func (b bucket) List(ctx context.Context, folder string) (names []string, err er
 }
 
 func (b bucket) Delete(ctx context.Context, name string) error {
-	err := untilSilent(ctx, b.patience, func(ctx context.Context) error { return b.Bucket.Delete(ctx, name) })
-	if gcerrors.Code(err) != gcerrors.NotFound {
-		return err
+	return unlessNotFound(b.proveAbsence(ctx, name, func() error {
+		return untilSilent(ctx, b.patience, func(ctx context.Context) error { return unproven(b.Bucket.Delete(ctx, name)) })
+	}))
+}
+
+func unlessNotFound(err error) error {
+	if errors.Is(err, ErrNotFound) {
+		return nil
 	}
-	return nil
+	return err
 }

@@ -144,3 +144,27 @@ func TestARenewedKeyIsUsedWithoutARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAListingShowsThatAnObjectIsAbsent(t *testing.T) {
+	const withIt = "<ListBucketResult><Contents><Key>a/b</Key><Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>"
+	for _, refusal := range []string{"404 page not found", "<Error><Code>NoSuchKey</Code></Error>", "<Error><Code>NoSuchBucket</Code></Error>"} {
+		for listing, absent := range map[string]bool{"": false, withIt: false, strings.Replace(withIt, "a/b", "a/bc", 1): true} {
+			store, _ := serveBucket(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Query().Has("list-type") && listing != "" {
+					fmt.Fprint(w, listing)
+				} else {
+					http.Error(w, refusal, http.StatusNotFound)
+				}
+			})
+			_, getErr := store.Get(t.Context(), "a/b")
+			exists, existsErr := store.Exists(t.Context(), "a/b")
+			deleteErr := store.Delete(t.Context(), "a/b")
+			if getErr == nil || exists || errors.Is(getErr, ErrNotFound) != absent || (existsErr == nil) != absent || (deleteErr == nil) != absent {
+				t.Errorf("with %q and the listing %q: Get gives %v, Exists %v, and Delete %v", refusal, listing, getErr, existsErr, deleteErr)
+			}
+			if _, err := store.List(t.Context(), "a/"); (err == nil) != (listing != "") {
+				t.Errorf("with %q and the listing %q: List gives %v", refusal, listing, err)
+			}
+		}
+	}
+}

@@ -51,12 +51,14 @@ func openClient(ctx context.Context, u url.URL) (*blob.Bucket, error) {
 		o.Credentials = rereading(u, o.Credentials)
 	}
 	o.HTTPClient, o.APIOptions = watchedClient{o.HTTPClient}, append(o.APIOptions, leaveEncodingUnsigned)
-	if !strings.HasSuffix(u.Host, "--x-s3") { // Only Amazon's directory buckets do not take Content-MD5.
+	if !isDirectoryBucket(&u) { // Only Amazon's directory buckets do not take Content-MD5.
 		o.APIOptions = append(o.APIOptions, smithyhttp.AddContentChecksumMiddleware)
 	}
 	*client = *s3.New(o) // The library has no other way to join a URL's options with further ones.
 	return b, nil
 }
+
+func isDirectoryBucket(u *url.URL) bool { return strings.HasSuffix(u.Host, "--x-s3") }
 
 // leaveEncodingUnsigned has Accept-Encoding set only after the request is signed, since proxies rewrite that header.
 func leaveEncodingUnsigned(stack *middleware.Stack) error {

@@ -17,7 +17,7 @@ const MaxSize = 32 << 20
 var (
 	// ErrExists reports that a name is taken, or that another writer is taking it at this moment.
 	ErrExists = errors.New("an object of this name exists")
-	// ErrNotFound reports that the store has answered, and has no such object.
+	// ErrNotFound reports that the store has shown that it has no such object. A 404 alone does not show that.
 	ErrNotFound = errors.New("there is no such object")
 	// ErrTooLarge reports an object of more than MaxSize bytes.
 	ErrTooLarge = fmt.Errorf("the object is larger than %d bytes", MaxSize)
