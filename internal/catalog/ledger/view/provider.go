@@ -108,8 +108,9 @@ func refetchProblem(s *rows.State, id peer.ID) (problem wire.Problem) {
 }
 
 // DeniedProviders returns, in order, the numbers of the stored providers that the operator has denied.
+// Exporters ask each second, so it does not go through the policies, of which an allow list can have a million.
 func DeniedProviders(s *rows.State) (numbers []index.ProviderNumber) {
-	s.Scan(rows.Key(rows.PolicySpace), "", func(name string, _ []byte) bool {
+	s.Scan(rows.Key(rows.ProviderSpace), "", func(name string, _ []byte) bool {
 		if id := peer.ID(name); s.Policy(id).Standing == operator.Denied && s.Provider(id).Number != 0 {
 			numbers = append(numbers, s.Provider(id).Number)
 		}

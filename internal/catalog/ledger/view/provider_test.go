@@ -5,7 +5,10 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -30,5 +33,37 @@ func TestListingAProviderFindsThreeRowsBesideTheScan(t *testing.T) {
 	}
 	if found := c.RowsFound() - before; found > 3*providers+ofAnyQuery {
 		t.Errorf("listing %d providers has found %d rows", providers, found)
+	}
+}
+
+func TestListingDeniedProvidersCostsTheSameWithALongAllowList(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	set := func(id peer.ID, standing operator.Standing) {
+		if err := ledgertest.Send(c, auth.Admin, &operator.Command{Verb: operator.SetStanding, Peer: id, Standing: standing}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cost := func() int {
+		start := c.BytesRead()
+		c.Edit(func(table.Writer) {}) // It reads the whole table itself.
+		before := c.BytesRead()
+		c.Edit(func(w table.Writer) {
+			if denied := (ledger.Ledger{}).DeniedProviders(w); len(denied) != 1 {
+				t.Errorf("%v are denied", denied)
+			}
+		})
+		return c.BytesRead() - before - (before - start)
+	}
+	if err := ledgertest.Send(c, auth.Ingest, ledgertest.Advance(0, ledgertest.Add(0, "a"))); err != nil {
+		t.Fatal(err)
+	}
+	set(ledgertest.Provider, operator.Denied)
+	set(ledgertest.Stranger, operator.Denied)
+	alone := cost()
+	for n := range 200 {
+		set(peer.ID(ledgertest.Name(-1-n).Hash()), operator.Allowed)
+	}
+	if withList := cost(); withList > 2*alone {
+		t.Errorf("it reads %d bytes with the list, and %d without", withList, alone)
 	}
 }
