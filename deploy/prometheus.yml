@@ -15,5 +15,5 @@ scrape_configs:
     scheme: https
     tls_config: {server_name: find.example}
     static_configs: [{targets: ["10.0.2.1:443", "10.0.2.2:443"]}]
-  - job_name: hushdex-export # for the exporters of docs/copy.md, if there are any
+  - job_name: hushdex-export # for the exporters of docs/copy.md, if there are any; a private index's need --metrics-allow
     static_configs: [{targets: []}]

@@ -379,16 +379,21 @@ func keysInBases(c *local.Cluster) map[index.Key]int {
 	counts := map[index.Key]int{}
 	for _, path := range must(filepath.Glob(filepath.Join(c.ExportDir(), "*/*/bases/*/entries/*/*"))) {
 		file := must(os.ReadFile(path))
-		for _, page := range must(export.Open(export.Signer(file), must(filepath.Rel(c.ExportDir(), path)), file, new(export.Part))) {
-			must(new(filestore.PageFilter).Filter(page, func(e filestore.PageEntry) bool {
-				if !e.Denial {
-					counts[e.Key]++
-				}
-				return true
-			}))
-		}
+		countKeys(counts, must(filepath.Rel(c.ExportDir(), path)), file)
 	}
 	return counts
+}
+
+// countKeys adds the entries of a part.
+func countKeys(counts map[index.Key]int, name string, file []byte) {
+	for _, page := range must(export.Open(export.Signer(file), name, file, new(export.Part))) {
+		must(new(filestore.PageFilter).Filter(page, func(e filestore.PageEntry) bool {
+			if !e.Denial {
+				counts[e.Key]++
+			}
+			return true
+		}))
+	}
 }
 
 func TestALocalCopysBaseLacksWhatIsTakenDownUntilItIsAllowed(t *testing.T) {

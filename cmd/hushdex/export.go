@@ -23,7 +23,7 @@ import (
 type exportFlags struct {
 	common                 *process.Flags
 	to, zone               string
-	proxies                []string
+	proxies, scrapers      []string
 	baseEvery, keepChanges time.Duration
 }
 
@@ -54,6 +54,7 @@ another dies.`,
 	flags.DurationVar(&f.baseEvery, "base-every", 7*24*time.Hour, "longest `time` between bases, while the index changes")
 	flags.DurationVar(&f.keepChanges, "keep-changes", 72*time.Hour, "least `time` for which changes are kept; a copy that is further behind may need a new base")
 	flags.StringSliceVar(&f.proxies, "trusted-proxy", nil, "address or `CIDR` of a cache or load balancer whose X-Forwarded-For says who a reader is")
+	flags.StringSliceVar(&f.scrapers, "metrics-allow", nil, "address or `CIDR` that may read a private index's /metrics besides loopback")
 	flags.StringVar(&f.zone, "zone", "", zoneUsage)
 	addForgetCommand(cmd, "exporter", operator.ForgetExporter)
 	addServer(cmd)
@@ -63,6 +64,10 @@ func (f *exportFlags) run(ctx context.Context) error {
 	trusted, err := parseNetworks(f.proxies)
 	if err != nil {
 		return fmt.Errorf("--trusted-proxy: %w", err)
+	}
+	allowed, err := parseNetworks(f.scrapers)
+	if err != nil {
+		return fmt.Errorf("--metrics-allow: %w", err)
 	}
 	p, err := f.common.Start(ctx)
 	if err != nil {
@@ -92,5 +97,6 @@ func (f *exportFlags) run(ctx context.Context) error {
 	p.HandleDirect(loop.FollowProtocol, e.Receive)
 	return p.Serve(ctx, process.Service{
 		Handler: e.Handler(), Public: web.Config{MaxBody: exporter.MaxBody, TrustedProxies: trusted}, Ready: e.Ready, Work: e.Run,
+		MetricsFor: &process.Audience{Allowed: allowed, Proxies: trusted, Anyone: e.Public},
 	})
 }

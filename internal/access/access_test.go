@@ -28,8 +28,8 @@ func TestWhoIsLetIn(t *testing.T) {
 			"Bearer " + token: nil, "bearer  " + token: nil, "Bearer " + other: ErrUnknownKey, "Bearer " + token + "A": ErrUnknownKey,
 			"": keyless, "Bearer a-proxy's": keyless, "Basic " + token: keyless, token: keyless,
 		} {
-			if _, err := accounts.Identify(header); !errors.Is(err, want) || !errors.Is(Check(&list, header), want) {
-				t.Errorf("with keys only %v, %q gives %v and %v, want %v", keysOnly, header, err, Check(&list, header), want)
+			if _, err := accounts.Identify(header); !errors.Is(err, want) {
+				t.Errorf("with keys only %v, %q gives %v, want %v", keysOnly, header, err, want)
 			}
 		}
 	}

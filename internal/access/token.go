@@ -36,21 +36,3 @@ var (
 
 // Challenge is the WWW-Authenticate header of a request that is turned away.
 const Challenge = `Bearer realm="hushdex"`
-
-// Check returns nil if a list lets a request with some Authorization header in.
-func Check(readers *index.Readers, authorization string) error {
-	token := tokenIn(authorization)
-	if token == "" {
-		if readers.KeysOnly {
-			return ErrNoKey
-		}
-		return nil
-	}
-	hash := Hash(token)
-	for _, key := range readers.Keys {
-		if key.Hash == hash {
-			return nil
-		}
-	}
-	return ErrUnknownKey
-}

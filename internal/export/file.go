@@ -27,6 +27,9 @@ func PinOf(key ed25519.PrivateKey) Pin { return Pin(key.Public().(ed25519.Public
 
 func (p Pin) String() string { return "x1." + base64.RawURLEncoding.EncodeToString(p[:]) }
 
+// MarshalText gives logs in JSON the same form.
+func (p Pin) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
 // ParsePin undoes String.
 func ParsePin(text string) (p Pin, _ error) {
 	raw, _ := base64.RawURLEncoding.DecodeString(text[min(len(text), len("x1.")):])

@@ -2,8 +2,10 @@ package export
 
 import (
 	"crypto/ed25519"
+	"log/slog"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -66,4 +68,12 @@ func FuzzOpen(f *testing.F) {
 		}
 		_, _ = ReadChanges(items)
 	})
+}
+
+func TestAPinIsLoggedAsItIsGiven(t *testing.T) {
+	var out strings.Builder
+	slog.New(slog.NewJSONHandler(&out, nil)).Info("", "pin", PinOf(testKey))
+	if !strings.Contains(out.String(), PinOf(testKey).String()) {
+		t.Error(out.String())
+	}
 }

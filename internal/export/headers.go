@@ -149,6 +149,16 @@ type Part struct {
 	Withheld []Withheld `json:",omitempty"`
 }
 
+// Withholds returns, in no order, the denied providers whose entries the part lacks.
+func (p Part) Withholds() (numbers []index.ProviderNumber) {
+	for _, w := range p.Withheld {
+		if w.Provider != 0 {
+			numbers = append(numbers, w.Provider)
+		}
+	}
+	return numbers
+}
+
 // A Piece says that all the parts of some slots are stored. Only exporters read it.
 type Piece struct {
 	Parts  int

@@ -32,7 +32,7 @@ const (
 	// A piece becomes one file of a copy's store, which keeps each open. Its size is a piecesPerBase-th of the index, within these bounds.
 	minPieceSize, maxPieceSize = 8 << 20, 1 << 30
 	piecesPerBase              = 2048
-	// A new base is due once the changes since the last are as large as it is, and at least minChanges.
+	// A new base is due once the changes since the last, or the copies' repairs, are as large as it is, and at least minChanges.
 	minChanges = 64 << 20
 )
 
@@ -83,6 +83,9 @@ func (s *series) dueBase(ctx context.Context) (uint64, error) {
 		}
 	}
 	s.mu.Lock()
+	if complete != nil && (s.base == nil || s.base.ID != complete.ID) {
+		s.repairBytes.Store(0)
+	}
 	s.base = complete
 	newest, damaged := slices.Max(append(numbers, s.damagedBase)), s.damagedBase
 	s.mu.Unlock()
@@ -97,8 +100,9 @@ func (s *series) dueBase(ctx context.Context) (uint64, error) {
 
 func (s *series) outdated(base *export.Base) bool {
 	denied, changes := s.exporter.reporter.denied(), s.lastPlace().Bytes-base.From.Bytes
+	size, repairs := max(base.RecordBytes+base.EntryBytes, minChanges), s.repairBytes.Load()
 	return changes > 0 && time.Since(base.Time) >= s.exporter.cfg.BaseEvery ||
-		changes >= max(base.RecordBytes+base.EntryBytes, minChanges) ||
+		changes >= size || repairs >= size && time.Since(base.Finished) >= baseGrace ||
 		slices.ContainsFunc(base.Withholds, func(n index.ProviderNumber) bool { return !slices.Contains(denied, n) })
 }
 
@@ -121,7 +125,6 @@ func (s *series) writeBase(ctx context.Context, number uint64) error {
 	}
 	// Entries are read after all records. Until the records are exact, a copy may drop entries that the changes bring.
 	atLeast := readAt.Newest()
-	s.withhold.forget()
 
 	var adding sync.Mutex
 	writing, writes := errgroup.WithContext(ctx)
@@ -156,6 +159,7 @@ func (s *series) writeBase(ctx context.Context, number uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.base = &base
+	s.repairBytes.Store(0)
 	return nil
 }
 
@@ -253,11 +257,7 @@ func (s *series) writePiece(ctx context.Context, folder export.BaseFolder, span 
 				return piece, nil, err
 			}
 			last, piece.Bytes, piece.ReadAt = part, piece.Bytes+int64(size), piece.ReadAt.With(part.ReadAt...)
-			for _, w := range part.Withheld {
-				if w.Provider != 0 {
-					piece.Withholds = union(piece.Withholds, []index.ProviderNumber{w.Provider})
-				}
-			}
+			piece.Withholds = union(piece.Withholds, part.Withholds())
 		}
 		return piece, nil, nil
 	})

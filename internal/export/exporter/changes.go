@@ -187,15 +187,23 @@ func (s *series) extend(ctx context.Context, visible replication.ReadIndexReply)
 	return err
 }
 
+// awaitPosition waits until the changes have reached the position of a node's page.
+func (s *series) awaitPosition(ctx context.Context, p index.Position) error {
+	if s.lastPlace().Mark.Position >= p {
+		return nil
+	}
+	last, err := s.awaitSync(ctx)
+	if err == nil && last.Mark.Position < p {
+		err = errOtherLog
+	}
+	return err
+}
+
 // confirm waits until the changes have passed some marks, and returns errOtherLog unless those lie on them. None may be before a place.
 // A node that has followed another log has the same numbers for other contexts.
 func (s *series) confirm(ctx context.Context, marks export.Marks, since export.Place) error {
-	for s.lastPlace().Mark.Position < marks.Newest() {
-		if last, err := s.awaitSync(ctx); err != nil {
-			return err
-		} else if last.Mark.Position < marks.Newest() {
-			return errOtherLog
-		}
+	if err := s.awaitPosition(ctx, marks.Newest()); err != nil {
+		return err
 	}
 	for _, m := range marks {
 		// Find the first file that reaches the position. Each file lies in one epoch.

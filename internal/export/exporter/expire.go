@@ -69,12 +69,7 @@ func (s *series) expireOwn(ctx context.Context) error {
 	if base == nil {
 		return nil
 	}
-	numbers, err := numbered(ctx, s.store, s.BasesFolder())
-	for _, number := range numbers {
-		if err == nil && number < base.Number && time.Since(base.Finished) >= min(baseGrace, keep) {
-			err = deleteFolder(ctx, s.store, string(s.BaseFolder(number)))
-		}
-	}
+	err = s.expireBases(ctx, base, min(baseGrace, keep))
 	// The file at which the base begins stays, so that there is always a newest one.
 	for number := max(first, 1); err == nil && number < base.From.Number; number++ {
 		var header export.Changes
@@ -87,4 +82,27 @@ func (s *series) expireOwn(ctx context.Context) error {
 		err = s.store.Delete(ctx, s.ChangesName(number))
 	}
 	return err
+}
+
+// expireBases deletes each base that a later one, up to the offered one, replaced at least some time ago.
+func (s *series) expireBases(ctx context.Context, offered *export.Base, grace time.Duration) error {
+	numbers, err := numbered(ctx, s.store, s.BasesFolder())
+	if err != nil {
+		return err
+	}
+	expired := time.Since(offered.Finished) >= grace
+	for _, number := range slices.Backward(numbers) {
+		var base export.Base
+		if number >= offered.Number {
+			continue
+		} else if expired {
+			err = deleteFolder(ctx, s.store, string(s.BaseFolder(number)))
+		} else if _, _, err = s.read(ctx, s.BaseFolder(number).Manifest(), &base); err == nil {
+			expired = time.Since(base.Finished) >= grace
+		}
+		if err != nil && !errors.Is(err, objects.ErrNotFound) && !errors.Is(err, export.ErrDamaged) {
+			return err
+		}
+	}
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -15,15 +14,20 @@ type readerList struct {
 	askedAt time.Time
 }
 
-// letIn returns nil if a request may have the export, and whether it took a key. The exporter
-// follows no shard map, so it trusts the list only for a lease, which a command that revokes a key waits out.
-func (r *reporter) letIn(request *http.Request) (private bool, _ error) {
-	list := r.readers.Load()
-	if list == nil || list.Readers == nil || time.Since(list.askedAt) > replication.Lease {
-		return true, errBehind
+// letIn returns nil if a request may have the export. The exporter follows
+// no shard map, so it trusts the list only for a lease, which a command that revokes a key waits out.
+func (r *reporter) letIn(request *http.Request) error {
+	if list := r.readers.Load(); list == nil || list.Readers == nil || time.Since(list.askedAt) > replication.Lease {
+		return errBehind
 	}
-	if err := access.Check(list.Readers, request.Header.Get("Authorization")); err != nil {
-		return true, refusal{http.StatusUnauthorized, err.Error()}
+	if _, err := r.accounts.Identify(request.Header.Get("Authorization")); err != nil {
+		return refusal{http.StatusUnauthorized, err.Error()}
 	}
-	return list.KeysOnly, nil
+	return nil
+}
+
+// Public reports whether readers needed no key when the exporter last heard.
+func (e *Exporter) Public() bool {
+	list := e.reporter.readers.Load()
+	return list != nil && list.Readers != nil && !list.KeysOnly
 }

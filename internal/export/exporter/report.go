@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/proto/version"
@@ -25,10 +26,11 @@ type reporter struct {
 	clusterVersion atomic.Uint64
 	deniedList     atomic.Pointer[[]index.ProviderNumber]
 	readers        atomic.Pointer[readerList]
+	accounts       *access.Accounts
 }
 
 func newReporter(e *Exporter) *reporter {
-	r := &reporter{exporter: e, incarnation: replication.Incarnation(rand.Uint64())}
+	r := &reporter{exporter: e, accounts: access.NewAccounts(), incarnation: replication.Incarnation(rand.Uint64())}
 	r.deniedList.Store(new([]index.ProviderNumber))
 	return r
 }
@@ -48,6 +50,25 @@ func (r *reporter) run(ctx context.Context) error {
 func (r *reporter) report(ctx context.Context) (replication.Notice, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.exchange(ctx)
+}
+
+// reportSince returns nil once the lists are from a report that was sent after some time. Callers that come together share one.
+func (r *reporter) reportSince(ctx context.Context, since time.Time) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if list := r.readers.Load(); list != nil && list.askedAt.After(since) {
+		return nil
+	}
+	notice, err := r.exchange(ctx)
+	if err == nil && notice.LeaseDecision == replication.Contradicted {
+		err = errOtherLog
+	}
+	return err
+}
+
+// exchange needs r.mu.
+func (r *reporter) exchange(ctx context.Context) (replication.Notice, error) {
 	r.serial++
 	e, serial := r.exporter, r.serial
 	m := replication.FrontReport{State: replication.FrontCatchingUp, Report: replication.Report{
@@ -68,6 +89,9 @@ func (r *reporter) report(ctx context.Context) (replication.Notice, error) {
 	if err == nil && notice.LeaseDecision != replication.Contradicted {
 		r.clusterVersion.Store(max(r.clusterVersion.Load(), notice.ClusterVersion))
 		r.deniedList.Store(&notice.Denied)
+		if notice.Readers != nil {
+			r.accounts.Follow(*notice.Readers, time.Now())
+		}
 		r.readers.Store(&readerList{notice.Readers, askedAt})
 	}
 	return notice, err

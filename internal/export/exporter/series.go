@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,8 @@ type series struct {
 	exporter *Exporter
 	number   uint64
 	withhold withholder
+	// repairBytes is how much copies have had read from the nodes since the newest base.
+	repairBytes atomic.Int64
 
 	mu sync.Mutex
 	// last is the newest file of changes that is known.

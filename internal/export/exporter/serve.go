@@ -39,8 +39,10 @@ var publicName = regexp.MustCompile(`^` + export.Root + `[a-z0-9]{26}/(?:changes
 func (e *Exporter) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+export.HeadPath, e.handle(serveHead))
-	mux.Handle("POST "+export.SlotsPath, e.handle(inTurns(newTurns(partsAtOnce, partsPerAddress), serveSlots)))
-	mux.Handle("GET /"+export.Root, e.handle(inTurns(newTurns(filesAtOnce, filesAtOnce), serveFile)))
+	mux.Handle("POST "+export.SlotsPath, e.handle(inTurns(newTurns(partsAtOnce, partsPerAddress), memoryForRepairs, serveSlots)))
+	files := newTurns(filesAtOnce, filesAtOnce)
+	mux.Handle("GET /"+export.Root, e.handle(inTurns(files, memoryForChanges, serveFile)))
+	mux.Handle("GET /"+export.Root+"{series}/bases/", e.handle(inTurns(files, memoryForBases, serveFile)))
 	mux.Handle("GET "+export.PinPath, e.handle(func(_ context.Context, s *series, _ *http.Request, header http.Header) ([]byte, error) {
 		header.Set("Content-Type", web.TextType)
 		return fmt.Appendln(nil, export.PinOf(s.key)), nil
@@ -72,13 +74,16 @@ func (e *Exporter) handle(h handler) http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Content-Type", "application/octet-stream")
 		var body []byte
-		private, err := e.reporter.letIn(r)
+		err := e.reporter.letIn(r)
 		if s := e.current.Load(); err == nil && s == nil {
 			err = errBehind
 		} else if err == nil {
 			body, err = h(ctx, s, r, w.Header())
 		}
-		if private { // or a cache would give it to anyone
+		if err == nil { // A key may have been revoked while the request waited.
+			err = e.reporter.letIn(r)
+		}
+		if err != nil || !e.Public() { // or a cache would give it to anyone
 			w.Header().Set("Cache-Control", "no-store")
 		}
 		if err != nil {
@@ -92,25 +97,49 @@ func (e *Exporter) handle(h handler) http.Handler {
 			http.Error(w, why.text, why.code)
 			return
 		}
+		body = wantedPart(w, r, body)
 		e.metrics.served.Add(float64(len(body)))
 		w.Write(body)
 	})
 }
 
+// wantedPart serves the one kind of range with which a download resumes. HTTP lets a server ignore the others.
+func wantedPart(w http.ResponseWriter, r *http.Request, body []byte) []byte {
+	var first int
+	if _, err := fmt.Sscanf(r.Header.Get("Range")+"\n", "bytes=%d-\n", &first); err != nil || r.Method != http.MethodGet || r.Header.Get("If-Range") != "" || first < 0 || first >= len(body) {
+		return body
+	}
+	w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, len(body)-1, len(body)))
+	w.WriteHeader(http.StatusPartialContent)
+	return body[first:]
+}
+
+// A memoryRule reports whether there is memory for the reply to a request that has waited some time.
+type memoryRule func(r *http.Request, waited time.Duration) bool
+
+// A download waits, and cuts nobody off. Each kind has a share of the server's memory, so that slow downloads of bases delay no repair, and neither delays the changes.
+func memoryForBases(r *http.Request, _ time.Duration) bool   { return web.HasSpareMemory(r, 0.4) }
+func memoryForRepairs(r *http.Request, _ time.Duration) bool { return web.HasSpareMemory(r, 0.55) }
+
+// Copies refuse lookups if they lack changes, so in the end those take the memory of connections that have stalled.
+func memoryForChanges(r *http.Request, waited time.Duration) bool {
+	return web.HasSpareMemory(r, 0.7) || waited >= requestTimeout/2 && web.HasMemoryFor(r)
+}
+
 // inTurns runs a few requests at a time, and only while there is memory for their answers.
-func inTurns(turns *turns, h handler) handler {
+func inTurns(turns *turns, hasMemory memoryRule, h handler) handler {
 	waiting := web.NewGate(maxWaiting)
 	return func(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error) {
 		if !waiting.Enter(web.NetworkOf(r)) {
 			return nil, errBusy
 		}
 		defer waiting.Leave(web.NetworkOf(r))
-		for {
+		for arrived := time.Now(); ; {
 			release, err := turns.take(ctx, web.NetworkOf(r))
 			if err != nil {
 				return nil, errBusy
 			}
-			if web.HasMemoryFor(r) { // Past its bound, the server would close the connections of copies that are merely slow.
+			if hasMemory(r, time.Since(arrived)) {
 				defer release()
 				return h(ctx, s, r, header)
 			}
@@ -141,6 +170,8 @@ func serveSlots(ctx context.Context, s *series, r *http.Request, _ http.Header) 
 	}
 	if request.Series != s.ID {
 		return nil, errNoFile
+	} else if !s.synced() {
+		return nil, errBehind
 	}
 	since := s.lastPlace()
 	if request.AtLeast > since.Mark.Position { // The copy has had a later head from another exporter.
@@ -155,7 +186,12 @@ func serveSlots(ctx context.Context, s *series, r *http.Request, _ http.Header) 
 	if err == nil {
 		err = s.confirm(ctx, part.ReadAt, since)
 	}
-	return export.Sign(s.key, request.Name(), part, pages...), err
+	if err != nil {
+		return nil, err
+	}
+	reply := export.Sign(s.key, request.Name(), part, pages...)
+	s.repairBytes.Add(int64(len(reply)))
+	return reply, nil
 }
 
 // serveFile checks a file before it lets caches keep it for good.

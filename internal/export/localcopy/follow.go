@@ -119,18 +119,19 @@ func (f *follower) take(ctx context.Context, h *head) error {
 		return err
 	}
 	err := f.align(ctx, h)
+	if err == nil {
+		f.head.Store(h)
+		if err = f.catchUp(ctx, h); !errors.Is(err, errStranded) {
+			f.strandedSince = 0
+		}
+	}
 	if errors.Is(err, errStranded) {
 		if f.strandedSince = cmp.Or(f.strandedSince, h.askedAt); h.askedAt-f.strandedSince >= strandedWait && h.Base != nil {
 			return fmt.Errorf("%w: %w", errStartOver, err)
 		}
 		f.source.client.CloseIdleConnections() // so that a balancer chooses again
 	}
-	if err != nil {
-		return err
-	}
-	f.strandedSince = 0
-	f.head.Store(h)
-	return f.catchUp(ctx, h)
+	return err
 }
 
 // align makes sure that the store's place is one in a head's series. Any series of the same log will do, if it reaches back far enough.
@@ -182,7 +183,7 @@ func (f *follower) locate(ctx context.Context, h *head, mark replication.Mark) (
 // catchUp queues all that the store lacks of a head, and then the head.
 func (f *follower) catchUp(ctx context.Context, h *head) error {
 	if err := f.fetchRecords(ctx, h); errors.Is(err, errNotFound) && h.Base != nil && h.Base.Number != f.fetched.Base.Number {
-		return fmt.Errorf("%w: the one that it began with has expired", errStartOver)
+		return fmt.Errorf("%w: the base that it began with has expired", errStranded)
 	} else if err != nil {
 		return err
 	}

@@ -5,7 +5,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/hushdex/hushdex/internal/export"
 	"github.com/hushdex/hushdex/internal/index"
@@ -83,4 +87,23 @@ func TestABaseReplacesAStoreOnlyIfItHasWhatThatLacks(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestAStoreThatCannotBeReadIsReplacedAfterAGrace(t *testing.T) {
+	t.Parallel()
+	m, dir := newMockExport(64, 1, 1<<20, ""), t.TempDir()
+	c, stop := start(t, Options{From: serveMock(t, m), Dir: dir})
+	m.expectAll(t, c, 1)
+	manifest := filepath.Join(dir, storeDir, "MANIFEST")
+	// The first page of a process's memory gives EIO.
+	must(0, errors.Join(stop(), os.Remove(manifest), os.Symlink("/proc/self/mem", manifest)))
+
+	var clock atomic.Int64
+	c, _ = start(t, Options{From: serveMock(t, m), Dir: dir, Now: func() time.Duration { return time.Duration(clock.Add(1)) }})
+	await(t, func() bool { return c.Progress().Stage == Unopened || testutil.ToFloat64(c.restarts) > 0 })
+	if testutil.ToFloat64(c.restarts) > 0 {
+		t.Fatal("the first failed read has cost the copy its store")
+	}
+	clock.Add(int64(20 * time.Second))
+	m.expectAll(t, c, 1)
 }

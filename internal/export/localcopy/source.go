@@ -33,6 +33,8 @@ const (
 	distrustFor = 5 * time.Minute
 	// filesAhead is how many numbered files are fetched at once.
 	filesAhead = 16
+	// resumeTries is how often in a row the rest of a file may be asked for in vain.
+	resumeTries = 5
 )
 
 var (
@@ -85,8 +87,9 @@ func (s *source) head(ctx context.Context) (*head, error) {
 	defer cancel()
 	h, nonce := &head{askedAt: s.now()}, make([]byte, export.NonceSize)
 	rand.Read(nonce)
-	reply, err := s.request(ctx, s.from, export.HeadPath, nonce, false)
+	reply, err := s.post(ctx, export.HeadPath, nonce)
 	if err != nil {
+		s.client.CloseIdleConnections() // so that a balancer chooses again
 		return nil, err
 	}
 	h.signer = export.Signer(reply)
@@ -101,49 +104,85 @@ func (s *source) head(ctx context.Context) (*head, error) {
 
 // file fetches a file and fills in its header. If a cache fails, lies, or takes longer than limit, it asks the exporter itself.
 func (s *source) file(ctx context.Context, signer export.Pin, name string, limit time.Duration, header any) (items [][]byte, size int, err error) {
+	d := download{source: s, signer: signer, name: name, header: header}
 	switch now := int64(s.now()); {
 	case now < s.distrustUntil.Load():
 		return s.ownFile(ctx, signer, name, header)
 	case s.files == s.from || now < s.slowUntil.Load():
-		items, size, err = s.fileFrom(ctx, s.from, false, signer, name, header)
+		items, size, err = d.finish(ctx, s.from, false)
 	default:
 		limited, cancel := context.WithTimeoutCause(ctx, limit, errStalled)
 		defer cancel()
-		if items, size, err = s.fileFrom(limited, s.files, false, signer, name, header); errors.Is(err, errStalled) {
+		if items, size, err = d.finish(limited, s.files, false); errors.Is(err, errStalled) {
 			s.slowUntil.Store(int64(s.now() + distrustFor))
 		}
 	}
 	if err == nil || ctx.Err() != nil {
 		return items, size, err
 	}
+	if d.data.Len() > 0 { // What a slow cache has given may be sound.
+		if items, size, err = d.finish(ctx, s.from, true); !errors.Is(err, export.ErrDamaged) {
+			return items, size, err
+		}
+	}
 	return s.ownFile(ctx, signer, name, header)
 }
 
 // ownFile is file, past any cache.
 func (s *source) ownFile(ctx context.Context, signer export.Pin, name string, header any) (items [][]byte, size int, err error) {
-	return s.fileFrom(ctx, s.from, true, signer, name, header)
+	d := download{source: s, signer: signer, name: name, header: header}
+	return d.finish(ctx, s.from, true)
 }
 
-func (s *source) fileFrom(ctx context.Context, root string, uncached bool, signer export.Pin, name string, header any) (items [][]byte, size int, _ error) {
-	data, err := s.request(ctx, root, "/"+name, nil, uncached)
-	if err == nil {
-		items, err = export.Open(signer, name, data, header)
+// A download is that of one file.
+type download struct {
+	*source
+	signer export.Pin
+	name   string
+	header any
+	// data is what has come, and has yet to be checked.
+	data bytes.Buffer
+}
+
+// finish asks for the rest of the file for as long as that gets further, and then checks it.
+func (d *download) finish(ctx context.Context, root string, uncached bool) (items [][]byte, size int, _ error) {
+	for tries, furthest := 1, d.data.Len(); ; tries++ {
+		err := d.request(ctx, root, "/"+d.name, nil, uncached, &d.data)
+		if err == nil {
+			break
+		}
+		if d.data.Len() >= furthest+leastProgress {
+			tries, furthest = 0, d.data.Len()
+		}
+		// A separate cache that stalls is passed by at once.
+		if furthest == 0 || tries == resumeTries || root != d.from && errors.Is(err, errStalled) || !pause(ctx, time.Duration(tries)*retryPause) {
+			return nil, 0, errors.Join(err, context.Cause(ctx))
+		}
 	}
+	data := d.data.Bytes()
+	d.data = bytes.Buffer{}
+	items, err := export.Open(d.signer, d.name, data, d.header)
 	return items, len(data), err
 }
 
 // slots has the exporter read a part from the nodes.
 func (s *source) slots(ctx context.Context, signer export.Pin, request export.SlotsRequest, part *export.Part) (pages [][]byte, size int, _ error) {
 	body, _ := json.Marshal(request) // It holds only numbers and a string.
-	data, err := s.request(ctx, s.from, export.SlotsPath, body, false)
+	data, err := s.post(ctx, export.SlotsPath, body)
 	if err == nil {
 		pages, err = export.Open(signer, request.Name(), data, part)
 	}
 	return pages, len(data), err
 }
 
-// request makes a POST if it is given a body, and otherwise a GET.
-func (s *source) request(ctx context.Context, root, path string, body []byte, uncached bool) ([]byte, error) {
+func (s *source) post(ctx context.Context, path string, body []byte) ([]byte, error) {
+	var reply bytes.Buffer
+	err := s.request(ctx, s.from, path, body, false, &reply)
+	return reply.Bytes(), err
+}
+
+// request makes a POST if it is given a body, and otherwise a GET of what data still lacks. After an error, data has what has come.
+func (s *source) request(ctx context.Context, root, path string, body []byte, uncached bool, data *bytes.Buffer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	url := root + path
@@ -155,32 +194,43 @@ func (s *source) request(ctx context.Context, root, path string, body []byte, un
 	}
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	request.Header.Set("User-Agent", "hushdex-copy")
 	if s.authorization != "" && root == s.from {
 		request.Header.Set("Authorization", s.authorization)
 	}
+	if data.Len() > 0 {
+		data.Truncate(data.Len() - 1) // A reply can break off after its last byte, and no range is empty.
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", data.Len()))
+	}
 	watched := &watchedReader{received: s.received, timer: time.AfterFunc(patience, func() { cancel(errStalled) })}
 	defer watched.timer.Stop()
 	response, err := s.client.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-		if response.StatusCode == http.StatusNotFound && method == http.MethodGet {
-			return nil, fmt.Errorf("%s: %w", url, errNotFound)
+	switch code := response.StatusCode; {
+	case code == http.StatusOK: // A server may ignore the range.
+		data.Reset()
+	case code == http.StatusPartialContent: // The signature shows whether it is the right part.
+	case code == http.StatusNotFound && method == http.MethodGet:
+		return fmt.Errorf("%s: %w", url, errNotFound)
+	default:
+		if code == http.StatusRequestedRangeNotSatisfiable {
+			data.Reset()
 		}
-		return nil, fmt.Errorf("%s: status %d: %q", url, response.StatusCode, bytes.TrimSpace(text))
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		return fmt.Errorf("%s: status %d: %q", url, code, bytes.TrimSpace(text))
 	}
-	watched.Reader = io.LimitReader(response.Body, objects.MaxSize)
-	data := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), objects.MaxSize)+bytes.MinRead))
+	room := int64(objects.MaxSize - data.Len())
+	watched.Reader = io.LimitReader(response.Body, room)
+	data.Grow(int(min(max(response.ContentLength, 0), room)) + bytes.MinRead)
 	if _, err := data.ReadFrom(watched); err != nil {
-		return nil, fmt.Errorf("%s: %w", url, err)
+		return fmt.Errorf("%s: %w", url, err)
 	}
-	return data.Bytes(), nil
+	return nil
 }
 
 // A watchedReader puts off a timer for as long as bytes keep coming.

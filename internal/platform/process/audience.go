@@ -16,12 +16,14 @@ type Audience struct {
 	Allowed []netip.Prefix
 	// Proxies are believed about whose request they pass on.
 	Proxies []netip.Prefix
+	// Anyone, unless it is nil, reports whether the metrics are no secret now.
+	Anyone func() bool
 }
 
 // Guard refuses everyone else.
 func (a Audience) Guard(metrics http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !a.admits(r) {
+		if !a.admits(r) && (a.Anyone == nil || !a.Anyone()) {
 			http.Error(w, "Metrics are only for loopback and for --metrics-allow. A proxy's own address does not count.", http.StatusForbidden)
 			return
 		}
