@@ -184,7 +184,7 @@ func (s *series) chooseStride(ctx context.Context) (int, error) {
 	for i := range samples {
 		span := index.Span{First: index.Slot(i * index.Slots / samples), Last: index.Slot((i+1)*index.Slots/samples - 1)}
 		from := span.Range().First
-		m, err := s.exporter.link.entries(ctx, replication.EntriesRequest{Request: replication.Request{Cluster: s.Cluster}, From: index.Cursor{Key: from}, Last: span.Last})
+		m, err := s.exporter.link.entries(ctx, replication.EntriesRequest{Request: s.request(0), From: index.Cursor{Key: from}, Last: span.Last})
 		if err != nil {
 			return 0, err
 		}
@@ -226,7 +226,7 @@ func (s *series) writeRecords(ctx context.Context, base *export.Base) (readAt ex
 // nextRecords reads the page of records that follows a header, and moves that on. Generations born since the first page are left out, so that the pages end.
 func (s *series) nextRecords(ctx context.Context, at *export.Records, atLeast index.Position) (index.Change, error) {
 	request := replication.RecordsRequest{
-		Request: replication.Request{Cluster: s.Cluster, AtLeast: atLeast}, AfterProvider: at.AfterProvider, AfterGeneration: at.AfterGeneration,
+		Request: s.request(atLeast), AfterProvider: at.AfterProvider, AfterGeneration: at.AfterGeneration,
 	}
 	page, err := s.exporter.link.records(ctx, request)
 	if err != nil {

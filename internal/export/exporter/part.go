@@ -36,7 +36,7 @@ func (s *series) readPages(ctx context.Context, request replication.EntriesReque
 
 // readPart reads a file's worth of entries from the nodes, without those that are taken down. All pages leave the cluster through it.
 func (s *series) readPart(ctx context.Context, from index.Cursor, last index.Slot, atLeast index.Position) (part export.Part, pages [][]byte, _ error) {
-	request, t := replication.Request{Cluster: s.Cluster}, takedowns{keys: map[index.Key]index.Generation{}}
+	request, t := s.request(atLeast), takedowns{keys: map[index.Key]index.Generation{}}
 	for t.deniedProviders == nil || !t.cover(part) {
 		before, err := s.withhold.current(ctx, s)
 		if err != nil {

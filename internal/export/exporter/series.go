@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/export"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 var (
@@ -51,6 +54,11 @@ func (s *series) run(ctx context.Context) error {
 	tasks.Go(func() error { return s.keepBases(ctx) })
 	tasks.Go(func() error { return s.keepExpiring(ctx) })
 	return tasks.Wait()
+}
+
+// request begins one for a node's page.
+func (s *series) request(atLeast index.Position) replication.Request {
+	return replication.Request{Cluster: s.Cluster, AtLeast: atLeast, Export: s.exporter.reporter.clusterVersion.Load() >= version.Eighth}
 }
 
 func (s *series) lastPlace() export.Place {

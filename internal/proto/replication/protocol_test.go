@@ -45,15 +45,15 @@ var (
 		someFeed,
 		Trimmed{1, 2},
 		Reach{1, 2, true, 3, someMap, someMap},
-		RecordsRequest{Request{1, 2, 3}, 4, 5},
+		RecordsRequest{Request{1, 2, 3, false}, 4, 5},
 		RecordsPage{1, someChange, 2, 3},
-		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5, true},
+		EntriesRequest{Request{1, 2, 3, false}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5, true},
 		EntriesPage{1, Mark{2, 4}, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		ArchiveMessage{1, []byte{2}},
 		Decline{1},
-		RemovalRequest{Request{1, 2, 3}, []byte("alias")},
+		RemovalRequest{Request{1, 2, 3, false}, []byte("alias")},
 		RemovalReply{1, true, 2, 3, []string{"a", "b"}, RemovedContext{4, 5, []byte("sealed"), true}},
-		HoldingRequest{Request{1, 2, 3}},
+		HoldingRequest{Request{1, 2, 3, false}},
 		Holding{1, index.Spans{{First: 2, Last: 3}}, "n"},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}, []index.Node{{Name: "moved", Mesh: "m", URL: "u", Zone: "z"}}},
@@ -71,6 +71,15 @@ func TestAFormerOwnerSurvivesEncoding(t *testing.T) {
 	m.Shards = []index.Shard{{Span: index.Everything, Owner: 4, FormerOwner: 1}}
 	if got, err := Decode(Encode(Reach{Map: &m})); err != nil || !reflect.DeepEqual(got, Reach{Map: &m}) {
 		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestAnExportersMarkIsOneMoreByte(t *testing.T) {
+	marked := Request{Export: true}
+	for plain, m := range map[Message]Message{RecordsRequest{}: RecordsRequest{Request: marked}, EntriesRequest{}: EntriesRequest{Request: marked}} {
+		if got, err := Decode(append(Encode(plain), 1)); err != nil || got != m || !bytes.Equal(Encode(m), append(Encode(plain), 1)) {
+			t.Errorf("%T: got %+v, %v", m, got, err)
+		}
 	}
 }
 

@@ -14,6 +14,21 @@ type Request struct {
 	Cluster ClusterID
 	// AtLeast is the oldest position that the page may be read at.
 	AtLeast index.Position
+	// Export marks an exporter's RecordsRequest or EntriesRequest, with a last byte that nodes read from version.Eighth on.
+	Export bool
+}
+
+func (m Request) appendMark(dst []byte) []byte {
+	if m.Export {
+		return codec.AppendBool(dst, true)
+	}
+	return dst
+}
+
+func (m *Request) readMark(r *codec.Reader) {
+	if m.Export = r.Len() > 0; m.Export && !r.Bool() {
+		r.Fail()
+	}
 }
 
 func (m Request) appendTo(dst []byte) []byte {
@@ -21,7 +36,7 @@ func (m Request) appendTo(dst []byte) []byte {
 }
 
 func readRequest(r *codec.Reader) Request {
-	return Request{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r)}
+	return Request{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r), false}
 }
 
 // A RecordsRequest asks a node for providers' records and, once those are through, contexts' records.
@@ -33,11 +48,13 @@ type RecordsRequest struct {
 
 func (m RecordsRequest) append(dst []byte) []byte {
 	dst = m.appendTo(append(dst, kindRecordsRequest))
-	return codec.AppendUint(codec.AppendUint(dst, m.AfterProvider), m.AfterGeneration)
+	return m.appendMark(codec.AppendUint(codec.AppendUint(dst, m.AfterProvider), m.AfterGeneration))
 }
 
 func readRecordsRequest(r *codec.Reader) Message {
-	return RecordsRequest{readRequest(r), codec.Uint[index.ProviderNumber](r), codec.Uint[index.Generation](r)}
+	m := RecordsRequest{readRequest(r), codec.Uint[index.ProviderNumber](r), codec.Uint[index.Generation](r)}
+	m.readMark(r)
+	return m
 }
 
 // After returns the request for the page that follows m's.
@@ -86,12 +103,12 @@ type EntriesRequest struct {
 }
 
 func (m EntriesRequest) append(dst []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(m.From.Append(m.appendTo(append(dst, kindEntriesRequest))), m.Last), m.Proof)
+	return m.appendMark(codec.AppendBool(codec.AppendUint(m.From.Append(m.appendTo(append(dst, kindEntriesRequest))), m.Last), m.Proof))
 }
 
 func readEntriesRequest(r *codec.Reader) Message {
 	m := EntriesRequest{readRequest(r), index.ReadCursor(r), codec.Uint[index.Slot](r), r.Bool()}
-	if m.From.Key.Slot() > m.Last {
+	if m.readMark(r); m.From.Key.Slot() > m.Last {
 		r.Fail()
 	}
 	return m

@@ -28,10 +28,11 @@ type Disk struct {
 	jobs     *jobs
 	follower *follow.Follower
 	repairer *repair.Repairer
-	server   *repair.Server
-	uploader *archival.Uploader
-	writer   *writer
-	upkeep   *upkeep
+	// exports has places and a pace of its own, so that exporters take neither from repairs.
+	server, exports *repair.Server
+	uploader        *archival.Uploader
+	writer          *writer
+	upkeep          *upkeep
 
 	damage    *health.Damage
 	readWatch health.ReadWatch
@@ -72,9 +73,11 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 		Import: d.importPages, Wake: cfg.Node.Advance,
 	})
 	d.server = &repair.Server{
-		Env: cfg.Env, Catalog: cfg.Catalog, Pacer: cfg.Pacer, Damage: d.damage, Job: d.jobs.on(sourceQueue),
+		Env: cfg.Env, Catalog: cfg.Catalog, Wait: cfg.Pacer.PageWait, Damage: d.damage, Job: d.jobs.on(sourceQueue),
 		Flushed: func() index.Spans { return d.writer.flushedOf(f.manifest.Held) },
 	}
+	d.exports = new(*d.server)
+	d.exports.Wait = cfg.Pacer.ExportWait
 	d.uploader = &archival.Uploader{Env: cfg.Env, Location: cfg.Archive.Location, Store: d.server, Pacer: cfg.Pacer}
 	d.writer = &writer{files: f, cfg: cfg, jobs: d.jobs, follower: d.follower, repairer: d.repairer, reserve: &d.reserve}
 	d.upkeep = &upkeep{cfg: cfg, jobs: d.jobs, store: f.store, writer: d.writer}
@@ -161,14 +164,21 @@ func (d *Disk) receiveFromArchive(m replication.Message) {
 	d.cfg.Node.Advance()
 }
 
+func (d *Disk) serverFor(m replication.Request) *repair.Server {
+	if m.Export {
+		return d.exports
+	}
+	return d.server
+}
+
 // ReceiveFromNode takes another node's message, if that is about repair.
 func (d *Disk) ReceiveFromNode(from loop.Addr, m replication.Message) {
 	reply := func(page replication.Message) { replication.Send(d.cfg.Env, from, loop.Bulk, page) }
 	switch m := m.(type) {
 	case replication.RecordsRequest:
-		d.server.ReadRecords(m, reply)
+		d.serverFor(m.Request).ReadRecords(m, reply)
 	case replication.EntriesRequest:
-		d.server.ReadEntries(m, reply)
+		d.serverFor(m.Request).ReadEntries(m, reply)
 	case replication.HoldingRequest:
 		d.server.ListHolding(m, reply)
 	default:

@@ -22,6 +22,8 @@ const (
 	maxGap = 16 * time.Millisecond
 	// A degraded group may have one copy, whose lookups suffer until there is a second. Its pages slow only to 128 MiB a second.
 	maxDegradedGap = maxGap / 4
+	// Pages for exporters slow to 8 MiB a second while the node gives or takes others.
+	maxExportGap = 4 * maxGap
 	// A copy for the archive is in no hurry, and slows to 2 MiB a second. A group then copies 2 TB in four days.
 	maxArchiveGap = 250 * time.Millisecond
 
@@ -36,9 +38,9 @@ type Pacer struct {
 	// Degraded is set while the node's group lacks a majority.
 	Degraded bool
 
-	times           lookupTimes
-	pages, archived pagePacer
-	merges          restPacer
+	times                     lookupTimes
+	pages, archived, exported pagePacer
+	merges                    restPacer
 	// seen is the count of lookups that Idle last saw, and busyUntil when it will be true if that stays.
 	seen      int64
 	busyUntil time.Duration
@@ -81,6 +83,14 @@ func (p *Pacer) PageWait(now time.Duration) time.Duration {
 		return p.pages.turn(&p.times, now, maxDegradedGap)
 	}
 	return p.pages.turn(&p.times, now, maxGap)
+}
+
+// ExportWait returns how long the next page for an exporter has to wait. It takes no turn from PageWait.
+func (p *Pacer) ExportWait(now time.Duration) time.Duration {
+	if p.pages.nextAt > 0 && now < p.pages.nextAt+idleAfter {
+		return p.exported.turn(&p.times, now, maxExportGap)
+	}
+	return p.exported.turn(&p.times, now, maxGap)
 }
 
 // ArchiveWait returns how long the next page for the archive has to wait.

@@ -80,3 +80,26 @@ func TestADegradedGroupsPagesYieldLess(t *testing.T) {
 		t.Fatalf("the pages take %v, against %v", degraded, usual)
 	}
 }
+
+func TestExportsTakeNoTurnFromRepairsAndYieldToThem(t *testing.T) {
+	p := new(Pacer)
+	var exportAt, pageAt time.Duration
+	run := func(from time.Duration, repairing bool) (exports, pages int) {
+		for now := from; now < from+10*time.Second; now += time.Millisecond {
+			if p.Answered(1, 2*slowLookup, false); now >= exportAt {
+				exportAt, exports = now+p.ExportWait(now), exports+1
+			}
+			if repairing && now >= pageAt {
+				pageAt, pages = now+p.PageWait(now), pages+1
+			}
+		}
+		return exports, pages
+	}
+	least := int(10 * time.Second / maxGap)
+	if exports, _ := run(0, false); exports < least {
+		t.Errorf("alone, exports get %d pages", exports)
+	}
+	if exports, pages := run(10*time.Second, true); pages < least || exports > least/3 {
+		t.Errorf("a repair gets %d pages, and exports %d", pages, exports)
+	}
+}

@@ -1,11 +1,12 @@
 package repair
 
 import (
+	"time"
+
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/contact"
 	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
-	"github.com/hushdex/hushdex/internal/node/replica/pace"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -25,8 +26,9 @@ const (
 type Server struct {
 	Env     loop.Env
 	Catalog *contact.Catalog
-	Pacer   *pace.Pacer
-	Damage  *health.Damage
+	// Wait paces the pages.
+	Wait   func(now time.Duration) time.Duration
+	Damage *health.Damage
 	// Job runs work off the loop, with the store's present view, and then done on the loop.
 	Job func(work func(store.View) error, done func(error))
 	// Flushed returns the held slots that a power cut would leave whole.
@@ -82,7 +84,7 @@ func (s *Server) serve(reply func(replication.Message), req replication.Request,
 		reply(page)
 		return err
 	}
-	s.Env.After(s.Pacer.PageWait(s.Env.Now()), func() { s.Job(work, func(error) { s.serving-- }) })
+	s.Env.After(s.Wait(s.Env.Now()), func() { s.Job(work, func(error) { s.serving-- }) })
 }
 
 func readRecords(view store.View, at *manifest.Manifest, req replication.RecordsRequest) (replication.Message, error) {
