@@ -30,7 +30,9 @@ func keysInSlots(t *testing.T, c *local.Cluster) map[index.Key]int {
 	must(export.Open(export.Signer(file), export.SeriesName(1), file, &series))
 	request, counts := export.SlotsRequest{Series: series.ID, Last: index.Slots - 1}, map[index.Key]int{}
 	localtest.Eventually(t, func() error {
-		r := must(http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, c.URLs(local.Export)[0]+export.SlotsPath, bytes.NewReader(must(json.Marshal(request)))))))
+		url, body := c.URLs(local.Export)[0]+export.SlotsPath, bytes.NewReader(must(json.Marshal(request)))
+		r, err := http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, body)))
+		check(err)
 		defer r.Body.Close()
 		if file = must(io.ReadAll(r.Body)); r.StatusCode != http.StatusOK {
 			return fmt.Errorf("%s: %s", r.Status, file)
@@ -81,7 +83,8 @@ func TestOnlyAPublicIndexsExporterGivesAnyoneItsMetrics(t *testing.T) {
 		localtest.Eventually(t, func() error {
 			request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, c.URLs(local.Export)[0]+"/metrics", nil))
 			request.Header.Set("X-Forwarded-For", "192.0.2.1")
-			r := must(http.DefaultClient.Do(request))
+			r, err := http.DefaultClient.Do(request)
+			check(err)
 			if r.Body.Close(); r.StatusCode != want {
 				return fmt.Errorf("a stranger's request for the metrics gives %s", r.Status)
 			}
