@@ -96,7 +96,7 @@ type judgement struct {
 	verdict   verdict
 }
 
-// lists reads an object. One that has fields, and no list of records among them, is an error in another form.
+// lists reads an object. One that has fields, and neither has a list of records nor names a peer itself, is an error in another form.
 func (j *judgement) lists() error {
 	if first, err := j.decoder.Token(); err != nil {
 		return err
@@ -104,12 +104,15 @@ func (j *judgement) lists() error {
 		return errNotRouter
 	}
 	hasList := !j.decoder.More()
+	var own routerRecord
 	for j.decoder.More() {
 		key, err := j.decoder.Token()
 		name, _ := key.(string)
 		isKey := func(list string) bool { return strings.EqualFold(name, list) } // as Go's decoders match it
 		if slices.ContainsFunc([]string{"Providers", "Peers", "MultihashResults"}, isKey) {
 			hasList, err = true, j.list()
+		} else if name == "ID" {
+			err = j.decoder.Decode(&own.ID)
 		} else if err == nil {
 			err = j.decoder.Decode(new(json.RawMessage))
 		}
@@ -120,7 +123,11 @@ func (j *judgement) lists() error {
 	if _, err := j.decoder.Token(); err != nil || hasList {
 		return err
 	}
-	return errNotRouter
+	if !own.namesPeer() {
+		return errNotRouter
+	}
+	j.verdict = named
+	return nil
 }
 
 // list reads an array of records, or null.
