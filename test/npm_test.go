@@ -72,13 +72,17 @@ func testSameResults(t *testing.T, app string, c *local.Cluster) {
 	relay, pin := startRelay(t, c.PublicURLs()...), pinOf(t, c)
 	check(os.WriteFile(filepath.Join(app, "find.mjs"), must(os.ReadFile("testdata/find.mjs")), 0o600))
 	for _, o := range []client.Options{{}, {Pin: pin}, {AllContexts: true, Exact: true}, {Relay: relay}, {Relay: relay, Pin: pin}} {
-		options := map[string]any{"index": c.PublicURLs(), "relay": o.Relay, "pin": o.Pin, "allContexts": o.AllContexts, "exact": o.Exact}
+		urls := c.PublicURLs()
+		if o.Relay != "" {
+			urls = []string{}
+		}
+		options := map[string]any{"index": urls, "relay": o.Relay, "pin": o.Pin, "allContexts": o.AllContexts, "exact": o.Exact}
 		for name, value := range options {
 			if value == "" {
 				delete(options, name)
 			}
 		}
-		index := must(client.New(c.PublicURLs(), o))
+		index := must(client.New(urls, o))
 		defer index.Close()
 		argv := []string{"node", "find.mjs", string(must(json.Marshal(options)))}
 		var want strings.Builder

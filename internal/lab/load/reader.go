@@ -126,13 +126,14 @@ func NewReader(o ReaderOptions) (Reader, error) {
 			} else if o.From != nil {
 				options.Transport = newPool(o.From)
 			}
-			if o.RelayGateways {
-				options.Relay = o.Relay
+			urls := o.Find
+			if o.RelayGateways && o.Relay != "" {
+				urls, options.Relay = nil, o.Relay
 			}
 			if options.Relay != "" && o.SharedRecords {
 				options.RecordsBytes, options.SharedRecordsBytes, r.shared = 0, o.RecordsBytes, true
 			}
-			c, err := client.New(o.Find, options)
+			c, err := client.New(urls, options)
 			if err != nil {
 				r.Close()
 				return nil, err
