@@ -5,14 +5,14 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
+
+	"github.com/hushdex/hushdex/internal/platform/capacity"
 )
 
-// Memory returns the container's limit, or else the machine's memory, as it was when first asked for.
-var Memory = sync.OnceValues(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem))
+// Memory returns what the process can have. Tests replace it.
+var Memory = capacity.Memory
 
 // KeepWithinMemory makes the collector run as often as it must to keep the process within Memory, so that garbage
 // never gets it killed. offHeap is what the process may use beside its heap. An operator's GOMEMLIMIT is left alone.
