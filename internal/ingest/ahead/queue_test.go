@@ -21,13 +21,13 @@ func TestAFullQueueKeepsItsStartingPointsEvenlySpread(t *testing.T) {
 }
 
 func TestOneChainLeavesMemoryForTheNext(t *testing.T) {
-	var shared Memory
+	shared := Memory{Limit: 128 << 20}
 	for chain := range 8 {
 		a := allowance{shared: &shared}
 		for a.shareLeft() > 0 {
 			a.add(2000)
 		}
-		if a.held == 0 || a.held > chainMemory+2000 || shared.Used() > SharedMemory {
+		if a.held == 0 || a.held > chainMemory+2000 || shared.Used() > shared.Limit {
 			t.Fatalf("chain %d holds %d bytes, and all hold %d", chain, a.held, shared.Used())
 		}
 	}

@@ -10,6 +10,7 @@ package ahead
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -91,8 +92,11 @@ type run struct {
 	// taken counts the calls of Take in this round. usedAt is the end of the last round that had several.
 	taken  int
 	usedAt time.Time
-	watch  watch
-	delay  delay
+	// room is as last given to Take, and linkCost is the Cost of the last advertisement that has come.
+	room     Room
+	linkCost int
+	watch    watch
+	delay    delay
 }
 
 // A slot is one advertisement of a stretch. Its link is zero until it is fetched.
@@ -116,12 +120,12 @@ func (r *Reader) Begin(ends ...cid.Cid) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.run == nil {
-		r.run = &run{slots: map[cid.Cid]slot{}, usedAt: time.Now(), watch: newWatch()}
+		r.run = &run{slots: map[cid.Cid]slot{}, usedAt: time.Now(), watch: newWatch(), linkCost: usualCost}
 		r.ctx, r.cancel = context.WithCancel(context.Background())
 	}
 	r.ends, r.taken = slices.DeleteFunc(slices.Clone(ends), func(id cid.Cid) bool { return !id.Defined() }), 0
 	for _, id := range r.ends {
-		r.passed.add(id)
+		r.passed.add(id, &r.memory)
 	}
 	r.lately, r.watch.unannounced, r.watch.inARow = nil, 0, 0
 	r.queue.beginRound()
@@ -140,13 +144,14 @@ func (r *Reader) Announced(ads []cid.Cid) {
 }
 
 // Take returns an advertisement for a walk, and waits for it if it is on its way. If it reports false, the walk must fetch it.
-func (r *Reader) Take(ctx context.Context, id cid.Cid) (Link, bool) {
+func (r *Reader) Take(ctx context.Context, id cid.Cid, room Room) (Link, bool) {
 	if r == nil {
 		return Link{}, false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer r.passed.add(id)
+	defer r.passed.add(id, &r.memory)
+	r.room = room
 	if r.taken++; r.taken >= 2 {
 		r.lookAhead(id)
 	}
@@ -173,17 +178,31 @@ func (r *Reader) Take(ctx context.Context, id cid.Cid) (Link, bool) {
 
 // await waits for a stretch's next fetch, which it starts out of turn if need be. It needs r.mu, and releases it meanwhile.
 func (r *Reader) await(ctx context.Context, s *stretch) {
-	if s.fetching == nil {
+	if s.awaited = true; s.fetching == nil {
 		r.queue.remove(s)
 		r.start(s)
 	}
 	done := s.fetching
-	s.awaited = true
 	r.mu.Unlock()
 	defer r.mu.Lock()
 	select {
 	case <-done:
 	case <-ctx.Done():
+	}
+}
+
+// Idle is for a round that has long been waiting for memory. The Reader stops looking for newer heads, and keeps only the advertisements that it has.
+func (r *Reader) Idle() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stopWatching()
+	r.memory.add(-r.passed.cost())
+	r.passed, r.slots = recentSet{}, maps.Collect(maps.All(r.slots)) // A map never shrinks.
+	for _, id := range r.ends {
+		r.passed.add(id, &r.memory)
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	// A stretch's batches grow by batchGrowth, since a walk may end long before any advertisement that the Reader knows.
 	firstBatch  = 64
 	batchGrowth = 8
-	// batchesAtOnce bounds what may arrive after the memory has run out.
+	// batchesAtOnce is enough to keep a link busy.
 	batchesAtOnce = 2
 
 	// Anyone can announce anything. So an announced stretch pays a credit for each fetch, and gets those back once a signed head
@@ -127,7 +127,7 @@ func (r *Reader) open(s *stretch) {
 func (r *Reader) free(id cid.Cid) {
 	s := r.slots[id]
 	if s.fetched() {
-		r.memory.add(-cost(s.link))
+		r.memory.add(-s.link.Cost())
 	}
 	r.count(s.stretch, -1)
 	delete(r.slots, id)
@@ -173,9 +173,14 @@ func (r *Reader) start(s *stretch) {
 	if s.origin == announced {
 		r.credit.add(-1)
 		limit, s.owed = 1, s.owed+1
-	} else if r.memory.shareLeft() <= 0 {
-		limit = firstBatch
+	} else {
+		limit = min(limit, r.fitting(s))
 	}
+	expected := r.linkCost
+	if limit > 1 && r.publisher.SendsAdBatches() {
+		expected = min(limit*r.linkCost, limit*LinkOverhead+2*batch.MaxSize)
+	}
+	r.memory.add(expected)
 	s.fetching = make(chan struct{})
 	r.queue.remove(s)
 	if r.queue.running++; r.queue.running == 1 {
@@ -185,8 +190,18 @@ func (r *Reader) start(s *stretch) {
 		links, err := r.publisher.PeekLinks(r.ctx, from, until, limit)
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		r.memory.add(-expected)
 		r.receive(s, links, err)
 	})
+}
+
+// fitting returns how many advertisements a stretch has room for. It is over 1, which would mean a CID that anyone may have made up.
+func (r *Reader) fitting(s *stretch) int {
+	n := r.memory.left() / r.linkCost
+	if s.awaited {
+		n = max(n, min(r.room.Ads, r.room.Bytes/r.linkCost+1))
+	}
+	return max(n, 2)
 }
 
 func (r *Reader) receive(s *stretch, links []Link, err error) {
@@ -212,19 +227,23 @@ func (r *Reader) fail(s *stretch, err error) {
 	s.failed = true
 	if s.origin == announced && !away {
 		r.credit.add(-missCost)
-		r.missed.add(s.next)
+		r.missed.add(s.next, &r.memory)
 	}
 	if r.queue.halted = r.queue.halted || away; !away || s.awaited {
 		r.free(s.next)
 	}
 }
 
-// extend keeps what a stretch has fetched, up to where that ends.
+// extend keeps what a stretch has fetched, up to where that ends, or the memory does.
 func (r *Reader) extend(s *stretch, links []Link) {
 	s.limit, s.failed = min(batchGrowth*s.limit, batch.MaxAds), false
+	kept := 0
 	for _, link := range links {
-		r.slots[s.next] = slot{s, link}
-		r.memory.add(cost(link))
+		if kept > 0 && r.memory.limit() < link.Cost() && (!s.awaited || kept >= r.room.Bytes) {
+			return
+		}
+		r.slots[s.next], r.linkCost, kept = slot{s, link}, link.Cost(), kept+link.Cost()
+		r.memory.add(link.Cost())
 		r.watch.samples.add(samplesPerAd)
 		s.next = link.Previous
 		met, known := r.slots[s.next]

@@ -52,7 +52,7 @@ type busySource struct {
 }
 
 func newBusySource(p *source, atOnce int) *busySource {
-	s := &busySource{source: p, places: make(chan struct{}, atOnce), wake: make(chan struct{}, 1)}
+	s := &busySource{source: p, places: make(chan struct{}, atOnce), memory: ahead.Memory{Limit: share}, wake: make(chan struct{}, 1)}
 	s.served.Store(cid.Undef)
 	return s
 }
@@ -233,7 +233,7 @@ func withBusySource(t *testing.T, n, atOnce int, batches bool, test func(s *busy
 	synctest.Test(t, func(t *testing.T) {
 		p := newWorld(t).publisher("p")
 		ads := p.uploads(cid.Undef, 0, n)
-		s, turns := newBusySource(p, atOnce), limits.NewTurns(4)
+		s, turns := newBusySource(p, atOnce), limits.NewTurns(4, share)
 		s.batches = batches
 		s.work(turns)
 		defer func() { s.kill() }()
@@ -490,7 +490,7 @@ func TestNoChainWaitsForAnothersPublisher(t *testing.T) {
 					p.add("c", "m", count(i*hashes, hashes)...)
 					publishers = append(publishers, p)
 				}
-				turns := limits.NewTurns(4)
+				turns := limits.NewTurns(4, share)
 				for _, p := range publishers {
 					s := newBusySource(p, 32)
 					s.served.Store(p.head)
@@ -511,7 +511,7 @@ func TestNoChainWaitsForAnothersPublisher(t *testing.T) {
 func TestBacklogsOfSmallAdvertisementsDoNotAllQueueAtTheCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chains = 20
-		w, turns, throttle := newWorld(t), limits.NewTurns(4), limits.NewThrottle()
+		w, turns, throttle := newWorld(t), limits.NewTurns(4, share), limits.NewThrottle()
 		catalog := &farCatalog{Catalog: w.Client(auth.Ingest).Catalog, delay: time.Second}
 		throttle.LimitSteps(limits.AdWork)
 		var publishers []*source
@@ -540,15 +540,15 @@ func TestAPieceThatFindsNoRoomIsFetchedAgainWithATurn(t *testing.T) {
 		w := newWorld(t)
 		p := w.publisher("p")
 		p.add("c", "m", count(0, 1000)...)
-		s, turns := newBusySource(p, 32), limits.NewTurns(1)
-		lend(turns, limits.SharedPrefetch)
+		s, turns := newBusySource(p, 32), limits.NewTurns(1, share)
+		lend(turns, share)
 		another := turns.NewTurn()
 		another.TakeIfFree()
 		s.work(turns)
 		s.play([]cid.Cid{p.head}, 1, 1)
 		time.Sleep(time.Second)
-		if _, waiting := turns.Load(); waiting != 1 || turns.Prefetched() != limits.SharedPrefetch {
-			t.Errorf("%d chains wait, and the budget is passed by %d bytes", waiting, turns.Prefetched()-limits.SharedPrefetch)
+		if _, waiting := turns.Load(); waiting != 1 || turns.Prefetched() != share {
+			t.Errorf("%d chains wait, and the budget is passed by %d bytes", waiting, turns.Prefetched()-share)
 		}
 		another.Give()
 		s.wantWithin(2*time.Second, []cid.Cid{p.head})

@@ -136,7 +136,7 @@ func TestLongChainSpoolsAndResumesItsWalk(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	p := w.publisher("p")
-	p.follower.Runtime, p.follower.Turns = round.Goroutines{}, limits.NewTurns(1)
+	p.follower.Runtime, p.follower.Turns = round.Goroutines{}, limits.NewTurns(1, share)
 	p.follower = New(p.follower.Config)
 	var ads []cid.Cid
 	for n := range 3000 {

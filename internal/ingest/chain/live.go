@@ -116,6 +116,8 @@ func (r *liveRound) poll() {
 		f.silence = silence.Count{}
 		sender.SetSilence(0, wire.Present)
 		f.reach.Heard()
+	case errors.Is(r.headErr, fetch.ErrLocal):
+		f.silence.Unasked(r.own.Now(), silence.BlameOpen, f.Timing.limits())
 	case errors.Is(r.headErr, fetch.ErrPaused):
 		f.silence.Unasked(r.own.Now(), blame, f.Timing.limits())
 	default:

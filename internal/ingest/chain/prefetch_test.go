@@ -23,13 +23,15 @@ const (
 	roundTrip = 20 * time.Millisecond
 	// usualPiece is 16,384 entries in format compact.
 	usualPiece = 448 << 10
+	// share is that of a worker with 2 GiB.
+	share = 128 << 20
 )
 
 // A farSource takes a round trip for each request.
 type farSource struct {
 	*source
 	turns *limits.Turns
-	// mostLent is the most of SharedPrefetch that was seen in use.
+	// mostLent is the most of the share that was seen in use.
 	seen     sync.Mutex
 	mostLent int
 }
@@ -61,7 +63,7 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 	}{
 		"one chunk":      {600, 1, 10, 0, 1.06},
 		"many chunks":    {200, 20, 10, 0, 2},
-		"a tight budget": {40, 8, 512, limits.SharedPrefetch, 5},
+		"a tight budget": {40, 8, 512, share, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -75,7 +77,7 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 				ads = append(ads, p.publish(wire.Ad{ContextID: []byte(strconv.Itoa(n)), Metadata: []byte("m"), Entries: w.link(chunks...)}))
 			}
 			synctest.Test(t, func(t *testing.T) {
-				far, cfg := &farSource{source: p, turns: limits.NewTurns(4)}, p.follower.Config
+				far, cfg := &farSource{source: p, turns: limits.NewTurns(4, share)}, p.follower.Config
 				lend(far.turns, test.lentAlready)
 				cfg.Source, cfg.Runtime, cfg.Turns = far, round.Goroutines{}, far.turns
 				p.follower = New(cfg)
@@ -84,7 +86,7 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 				if trips := float64(time.Since(began)/roundTrip) / float64(test.ads); trips > test.most {
 					t.Errorf("each advertisement took %.2f round trips", trips)
 				}
-				if over := far.mostLent - limits.SharedPrefetch; over > download.CurrentPieces*limits.FetchOverhead*usualPiece || far.turns.Prefetched() != test.lentAlready {
+				if over := far.mostLent - share; over > download.CurrentPieces*limits.FetchOverhead*usualPiece || far.turns.Prefetched() != test.lentAlready {
 					t.Errorf("the budget was passed by %d bytes, and %d stay lent", over, far.turns.Prefetched())
 				}
 			})
@@ -129,10 +131,10 @@ func TestEmptyChunksCountInTheBudget(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		empty, cfg := &emptySource{source: p, stalls: w.link([]int{1})}, p.follower.Config
-		cfg.Source, cfg.Runtime, cfg.Turns = empty, round.Goroutines{}, limits.NewTurns(4)
+		cfg.Source, cfg.Runtime, cfg.Turns = empty, round.Goroutines{}, limits.NewTurns(4, share)
 		p.follower = New(cfg)
 		_ = p.round()
-		if n := empty.served.Load(); n == 0 || n > limits.SharedPrefetch/(2<<10) {
+		if n := empty.served.Load(); n == 0 || n > share/(2<<10) {
 			t.Errorf("%d chunks were held for a later advertisement", n)
 		}
 	})
@@ -158,7 +160,7 @@ func TestLongAdvertisementsAreFetchedSideBySideThoughManyShortOnesLieBetween(t *
 		last = p.publish(wire.Ad{ContextID: []byte(strconv.Itoa(n)), Metadata: []byte("m"), Entries: w.link(chunks...)})
 	}
 	synctest.Test(t, func(t *testing.T) {
-		far, cfg := &farSource{source: p, turns: limits.NewTurns(4)}, p.follower.Config
+		far, cfg := &farSource{source: p, turns: limits.NewTurns(4, share)}, p.follower.Config
 		cfg.Source, cfg.Runtime, cfg.Turns = far, round.Goroutines{}, far.turns
 		p.follower = New(cfg)
 		began := time.Now()

@@ -2,12 +2,14 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // Probe finds out whether the follower could fetch what the chain needs, and changes nothing in the
@@ -55,7 +57,9 @@ func (f *Follower) probe(ctx context.Context, chain *wire.Publisher, doubtsBlock
 		return reach.Reaches, nil
 	}
 	head, err := f.askHead(ctx, chain)
-	if !head.Defined() {
+	if errors.Is(err, fetch.ErrLocal) {
+		return reach.NoBlocks, err
+	} else if !head.Defined() {
 		return reach.NoHead, err
 	}
 	world := f.forReading().World

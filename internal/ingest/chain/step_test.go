@@ -58,7 +58,7 @@ func TestALoneChainHasMoreStepsInFlightWhileTheCatalogIsQuick(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cfg := p.follower.Config
 				far := &farCatalog{Catalog: cfg.Ledger.Catalog, delay: test.delay}
-				cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle = far, round.Goroutines{}, limits.NewTurns(16), limits.NewThrottle()
+				cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle = far, round.Goroutines{}, limits.NewTurns(16, share), limits.NewThrottle()
 				cfg.Throttle.LimitSteps(limits.AdWork)
 				for range test.others {
 					cfg.Turns.NewTurn().TakeIfFree()

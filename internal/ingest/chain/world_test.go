@@ -188,6 +188,8 @@ type source struct {
 	cached     error
 	// othersInUse is whether otherHeads come from addresses in use.
 	othersInUse bool
+	// headErr, if set, is what a request for the head fails with.
+	headErr error
 	// paused is whether it has asked for no request.
 	paused bool
 	// othersCached is what Uncached says of otherHeads.
@@ -305,6 +307,8 @@ func (s *source) Head(_ context.Context, expected cid.Cid) (cid.Cid, error) {
 	switch {
 	case s.down:
 		return cid.Undef, fetch.ErrUnreachable
+	case s.headErr != nil:
+		return cid.Undef, s.headErr
 	case s.paused:
 		return cid.Undef, fetch.ErrPaused
 	case expected.Defined() && expected == s.cachedHead:

@@ -12,15 +12,18 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
+
+	shares "github.com/hushdex/hushdex/internal/ingest/budget"
 )
 
 func wantBudgetFree(t *testing.T, n *Network) {
 	t.Helper()
-	got, want := n.budget, newBudget()
+	got, want := n.budget, newBudget(shares.OfProcess())
 	if got.fallbacks.free != want.fallbacks.free || got.usualBodies.free != want.usualBodies.free ||
 		got.largeBodies.free != want.largeBodies.free || got.trees.free != want.trees.free ||
-		got.strangersUsual.free != want.strangersUsual.free || got.strangersLarge.free != want.strangersLarge.free {
-		t.Errorf("places are still taken: %v, %v, %v, %v", got.fallbacks.held, got.usualBodies.held, got.largeBodies.held, got.trees.held)
+		got.strangersUsual.free != want.strangersUsual.free || got.strangersLarge.free != want.strangersLarge.free ||
+		got.requests.free != want.requests.free || got.unanswered.free != want.unanswered.free {
+		t.Errorf("places are still taken: %v, %v, %v, %v", got.fallbacks.holders, got.usualBodies.holders, got.largeBodies.holders, got.trees.holders)
 	}
 }
 

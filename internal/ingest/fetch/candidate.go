@@ -31,6 +31,8 @@ const (
 type candidate struct {
 	client *Client
 	addr   multiaddr.Multiaddr
+	// name is the host name in addr, if it has one.
+	name string
 	// lane is the one that a libp2p address is dialed from. No two of a client share one.
 	lane int
 	standing
@@ -49,6 +51,8 @@ type candidate struct {
 	adBatches, entryBatches batchOffer
 
 	pacer pacer
+	// unanswered is whether the last request timed out.
+	unanswered atomic.Bool
 	// slowest is about the longest that a recent answer took to start, in nanoseconds.
 	slowest atomic.Int64
 }
@@ -60,7 +64,7 @@ type route struct {
 }
 
 func (c *Client) newCandidate(addr multiaddr.Multiaddr) *candidate {
-	return &candidate{client: c, addr: addr, web: sync.OnceValues(func() (route, error) { return c.network.webRoute(addr) })}
+	return &candidate{client: c, addr: addr, name: nameOf(addr), web: sync.OnceValues(func() (route, error) { return c.network.webRoute(addr) })}
 }
 
 // A site is all of an HTTP address that decides who answers.
@@ -115,7 +119,9 @@ type fetcher[T any] func(ctx context.Context, from *candidate, client *http.Clie
 // chain, or if search is set, it follows a refusal by trying the other places.
 func fetchFrom[T any](ctx context.Context, c *Client, a *candidate, search bool, f fetcher[T]) (value T, err error) {
 	to, err := a.route()
-	if err != nil {
+	if err != nil && !isHTTP(a.addr) { // its libp2p host has not started
+		return value, local(ErrUnreachable, err.Error())
+	} else if err != nil {
 		c.noteHead(a, cid.Undef)
 		return value, failure(ErrUnreachable, err)
 	}

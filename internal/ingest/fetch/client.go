@@ -27,6 +27,8 @@ type Client struct {
 	detached    detachedRequests
 	interrupted interrupted
 	meter       *delay.Meter
+	// newConns is set by UseNewConnections.
+	newConns bool
 	// These three are for CAR mirrors.
 	adContest, entriesContest contest
 	search                    adSearch
@@ -60,6 +62,9 @@ func (n *Network) Client(id peer.ID, addrs ...multiaddr.Multiaddr) *Client {
 	}
 	return c
 }
+
+// UseNewConnections gives each request a connection of its own. Call it before the first.
+func (c *Client) UseNewConnections() { c.newConns = true }
 
 // Offer adds announced addresses behind those already known.
 func (c *Client) Offer(addrs ...multiaddr.Multiaddr) {
@@ -103,7 +108,8 @@ func (c *Client) others(a *candidate) []*candidate {
 
 var errNoAddr = fmt.Errorf("%w: no address is known", ErrUnreachable)
 
-// fetch runs f at the first address and, if that fails, at all the others. If all fail, the kind of error is that of the first.
+// fetch runs f at the first address and, if that fails, at all the others. If all fail, the kind of error is that of the first,
+// unless the worker itself has failed at another.
 func fetch[T any](ctx context.Context, c *Client, first *candidate, search bool, f fetcher[T]) (value T, from *candidate, err error) {
 	if first == nil {
 		return value, nil, errNoAddr
@@ -112,9 +118,11 @@ func fetch[T any](ctx context.Context, c *Client, first *candidate, search bool,
 	if err == nil {
 		return value, first, nil
 	}
-	value, from, newest := race(ctx, c, c.others(first), search, f)
+	value, from, newest, own := race(ctx, c, c.others(first), search, f)
 	if from != nil {
 		return value, from, nil
+	} else if own != nil && !errors.Is(err, ErrLocal) {
+		err = own
 	} else if newest != nil {
 		// Whoever has just announced an address wants to know what is wrong with that one.
 		err = fmt.Errorf("%w; at the last address, %s", err, newest.Error())
@@ -123,23 +131,25 @@ func fetch[T any](ctx context.Context, c *Client, first *candidate, search bool,
 }
 
 // race runs f at several addresses at once, so that any number of dead ones cost one time-out.
-// It returns the first value and where it came from, or else the last address's error.
-func race[T any](ctx context.Context, c *Client, among []*candidate, search bool, f fetcher[T]) (value T, from *candidate, last error) {
+// It returns the first value and where it came from, or else the last address's error, and any ErrLocal that no stranger could have caused.
+func race[T any](ctx context.Context, c *Client, among []*candidate, search bool, f fetcher[T]) (value T, from *candidate, last, own error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var won sync.Once
+	var won, failedHere sync.Once
 	var wg sync.WaitGroup
 	for i, a := range among {
 		wg.Go(func() {
 			if got, err := fallBack(ctx, c, a, search, f); err == nil {
 				won.Do(func() { value, from = got, a; cancel() })
+			} else if errors.Is(err, ErrLocal) && (!c.isStranger(a) || isSurelyLocal(err)) {
+				failedHere.Do(func() { own = err })
 			} else if i == len(among)-1 {
 				last = err
 			}
 		})
 	}
 	wg.Wait()
-	return value, from, last
+	return value, from, last, own
 }
 
 // fallBack is fetchFrom for one of many addresses that are asked at once.
@@ -176,7 +186,7 @@ func (c *Client) firstHead(ctx context.Context, expected cid.Cid) (cid.Cid, *can
 	c.mu.Unlock()
 	brief, cancel := context.WithTimeout(ctx, c.network.timeout/10)
 	defer cancel()
-	if id, from, _ := race(brief, c, failed, true, c.headFetcher(expected, Once)); from != nil {
+	if id, from, _, _ := race(brief, c, failed, true, c.headFetcher(expected, Once)); from != nil {
 		return id, from, nil
 	} else if brief.Err() != nil && ctx.Err() == nil {
 		for _, a := range failed {
@@ -255,7 +265,11 @@ var errEmptyChain = errors.New("the chain is empty")
 func (c *Client) headFetcher(expected cid.Cid, effort Effort) fetcher[cid.Cid] {
 	return func(ctx context.Context, from *candidate, client *http.Client, base string) (id cid.Cid, err error) {
 		defer func() {
-			if !hurried(ctx, effort, err) {
+			switch {
+			case hurried(ctx, effort, err):
+			case errors.Is(err, ErrLocal):
+				c.noteUnasked(from)
+			default:
 				c.noteHead(from, id)
 			}
 		}()

@@ -18,7 +18,7 @@ func (a *candidate) measure(ctx context.Context, took time.Duration, err error) 
 	status, replied := errors.AsType[*statusError](err)
 	failed := errors.Is(err, ErrUnreachable) || replied && status.code >= http.StatusInternalServerError
 	// A request that the worker gave up early says nothing of the publisher, and nor does an address that anyone may have announced.
-	gaveUp := failed && (ctx.Err() != nil || errors.Is(err, errNoAnswer) || errors.Is(err, errNoRoom))
+	gaveUp := failed && (ctx.Err() != nil || errors.Is(err, errNoAnswer) || errors.Is(err, ErrLocal))
 	if a.client.meter != nil && !gaveUp && a == a.client.first() {
 		a.client.meter.Replied(time.Now(), took, failed)
 	}
@@ -27,7 +27,7 @@ func (a *candidate) measure(ctx context.Context, took time.Duration, err error) 
 // CauseOf returns whose fault a failure to fetch is, or "" for any other error.
 func CauseOf(err error) delay.Cause {
 	switch {
-	case errors.Is(err, errNoRoom):
+	case errors.Is(err, ErrLocal):
 		return delay.Index
 	case errors.Is(err, errPending), errors.Is(err, ErrTooSlow):
 		return delay.PublisherLatency

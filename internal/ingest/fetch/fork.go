@@ -17,8 +17,8 @@ func (c *Client) MayFork(ctx context.Context, head cid.Cid, announced bool) bool
 		return false
 	}
 	// They may only have been slow, or never have been asked.
-	_, from, _ := race(ctx, c, rivals, true, c.headFetcher(head, Retry))
-	return from == nil && ctx.Err() == nil
+	_, from, _, own := race(ctx, c, rivals, true, c.headFetcher(head, Retry))
+	return from == nil && own == nil && ctx.Err() == nil
 }
 
 // mustBeSilent returns the addresses whose answer would keep head from replacing the chain, and whether nothing else does.

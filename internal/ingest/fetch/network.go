@@ -17,6 +17,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/ipfs/go-cid"
 
+	shares "github.com/hushdex/hushdex/internal/ingest/budget"
 	"github.com/hushdex/hushdex/internal/ingest/carmirror"
 	"github.com/hushdex/hushdex/internal/ingest/plainhttp"
 	"github.com/hushdex/hushdex/internal/platform/dial"
@@ -29,9 +30,6 @@ const (
 	maxHeaderSize  = 64 << 10
 	idleTimeout    = time.Minute
 	userAgent      = "hushdex"
-	// maxIdleConns is also the limit for one host, which may serve hundreds of publishers.
-	// With less than the requests under way, connections churn until the ports run out.
-	maxIdleConns = 8192
 )
 
 // Options configure a Network. The zero value is safe.
@@ -40,6 +38,8 @@ type Options struct {
 	AllowPrivate bool
 	// Timeout bounds connecting, and the wait for an answer to start. The default is 10 s.
 	Timeout time.Duration
+	// Budget is the memory and the connections that it may use. The default is the process's.
+	Budget shares.Budget
 	// CARMirrors, if set, give blocks that a publisher lacks or is slower with. The Network closes them.
 	CARMirrors *carmirror.Mirrors
 }
@@ -55,11 +55,14 @@ type Network struct {
 	web     *http.Client
 	streams *http.Client // HTTP over libp2p, where a URL's host is a peer ID
 	budget  *budget
+	// connections is the Budget's.
+	connections int
+	names       resolverCheck
 	// mirrors and adsOfEntries may both be nil.
 	mirrors      *carmirror.Mirrors
 	adsOfEntries *lru.Cache[entriesOf, cid.Cid]
-	// requests counts those that are under way.
-	requests atomic.Int64
+	// requests counts those that are under way, and kept those that go on with no caller.
+	requests, kept atomic.Int64
 
 	// open ends at Close, and with it the detached requests.
 	open     context.Context
@@ -72,7 +75,9 @@ type Network struct {
 
 // NewNetwork returns a Network, which must be closed.
 func NewNetwork(opts Options) *Network {
-	n := &Network{timeout: cmp.Or(opts.Timeout, defaultTimeout), guard: publicOnly, budget: newBudget()}
+	b := cmp.Or(opts.Budget, shares.OfProcess())
+	n := &Network{timeout: cmp.Or(opts.Timeout, defaultTimeout), guard: publicOnly, budget: newBudget(b), connections: b.Connections}
+	n.names.timeout = n.timeout / 5
 	n.open, n.stop = context.WithCancel(context.Background())
 	if n.mirrors = opts.CARMirrors; n.mirrors != nil {
 		n.adsOfEntries, _ = lru.New[entriesOf, cid.Cid](maxAdsOfEntries) // which fails only for a size of 0
@@ -113,22 +118,27 @@ type dialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // A dialError is a failure to connect, as opposed to a connection that was lost.
 type dialError struct{ error }
 
+func (e dialError) Unwrap() error { return e.error }
+
 // transport uses no proxy, which would hide addresses from the guard.
+// It keeps as many idle connections as requests may be under way, also for one host, which may serve hundreds of publishers. With fewer, they churn until the ports run out.
 func (n *Network) transport(connect dialFunc) *http.Transport {
 	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			noteDialing(ctx, true)
 			conn, err := connect(ctx, network, address)
 			if err != nil {
 				return nil, dialError{err}
 			}
+			noteDialing(ctx, false)
 			return socket.New(conn), nil
 		},
 		TLSClientConfig:        &tls.Config{RootCAs: n.roots},
 		TLSHandshakeTimeout:    n.timeout,
 		ForceAttemptHTTP2:      true,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: n.timeout, PingTimeout: n.timeout},
-		MaxIdleConns:           maxIdleConns,
-		MaxIdleConnsPerHost:    maxIdleConns,
+		MaxIdleConns:           n.connections,
+		MaxIdleConnsPerHost:    n.connections,
 		IdleConnTimeout:        idleTimeout,
 		MaxResponseHeaderBytes: maxHeaderSize,
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/outside"
 )
 
-// Every error from a Client wraps exactly one of these, apart from ErrMissing.
+// Every error from a Client wraps exactly one of these, apart from ErrMissing. An ErrUnreachable may also be an ErrLocal.
 var (
 	// ErrUnreachable reports a time-out, a lost connection, an address that may
 	// not be dialed, overload or a rate limit. It says nothing about the block.

@@ -105,7 +105,7 @@ var (
 	// errPending is for a request that goes on without its caller.
 	errPending = fmt.Errorf("%w yet", errNoAnswer)
 	errLost    = fmt.Errorf("%w: the request failed", ErrUnreachable)
-	errNoRoom  = fmt.Errorf("%w: this worker is busy with other answers", ErrUnreachable)
+	errNoRoom  = local(ErrUnreachable, "it is busy with other answers")
 	// ErrTooSlow is for an answer that kept coming, and did not end in time.
 	ErrTooSlow = fmt.Errorf("%w: no complete answer", ErrUnreachable)
 	// ErrPaused is for a request that was never sent, because the publisher had asked for a pause.
@@ -154,7 +154,7 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	if err != nil {
 		return body{}, failure(ErrUnreachable, err)
 	}
-	req.Close = r.newConn
+	req.Close = r.newConn || r.by.newConns
 	req.Header = http.Header{"User-Agent": {userAgent}, "Accept-Encoding": {"gzip"}}
 	if r.schema != "" {
 		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
@@ -169,6 +169,8 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	_, undialed := errors.AsType[dialError](err)
 	switch {
 	case err == nil:
+	case isShortage(err):
+		return body{}, n.shortage(err)
 	case errors.Is(context.Cause(ctx), errNoAnswer):
 		return body{}, timedOut(errNoAnswer, r, wait)
 	case undialed:

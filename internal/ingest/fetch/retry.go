@@ -51,11 +51,20 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		if err != nil {
 			return body{}, err
 		}
+		connection := room{client: a.client}
+		if err := a.takeConnection(ctx, &connection); err != nil {
+			a.pacer.release()
+			return body{}, err
+		}
 		began := time.Now()
 		got, err := a.try(ctx, r, wait, proven)
+		connection.release()
 		status, _ := errors.AsType[*statusError](err)
 		status = cmp.Or(status, &statusError{})
 		limited, silent := status.rateLimited(), errors.Is(err, errNoAnswer)
+		if ctx.Err() == nil || time.Since(began) >= n.timeout/10 {
+			a.unanswered.Store(silent || ctx.Err() != nil || errors.Is(err, ErrUnreachable) && time.Since(began) >= wait)
+		}
 		// An address that has never delivered may not be a publisher's at all.
 		passing := limited || status.code != 0 && errors.Is(err, ErrUnreachable) ||
 			proven && (silent || errors.Is(err, errLost) || status.code >= http.StatusInternalServerError)
@@ -91,6 +100,21 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 	}
 }
 
+// takeConnection waits until the worker has one to spare for a request. That wait is no part of any time-out.
+func (a *candidate) takeConnection(ctx context.Context, into *room) (err error) {
+	budget := a.client.network.budget
+	if a.unanswered.Load() {
+		err = into.take(ctx, &budget.unanswered)
+	}
+	if err == nil {
+		err = into.take(ctx, &budget.requests)
+	}
+	if err != nil {
+		into.release()
+	}
+	return err
+}
+
 // try sends r once.
 func (a *candidate) try(ctx context.Context, r request, wait time.Duration, proven bool) (body, error) {
 	if r.mayDetach && proven && (wait == a.client.network.timeout || r.effort == Aside) {
@@ -111,7 +135,9 @@ func (a *candidate) send(ctx context.Context, r request, wait time.Duration, pro
 		a.slowest.Store(max(slowest-slowest/32, int64(took)))
 		a.pacer.answered(took, inAll)
 	})
-	got, err := n.send(ctx, r, wait, func() { started(); progress() })
+	got, err := a.blameResolver(ctx, func(ctx context.Context) (body, error) {
+		return n.send(ctx, r, wait, func() { started(); progress() })
+	})
 	a.measure(ctx, took, err)
 	return got, err
 }
@@ -120,7 +146,8 @@ func (a *candidate) send(ctx context.Context, r request, wait time.Duration, pro
 // So a publisher that needs minutes for a block gets them, while the chain's status
 // says what it waits for, and a new head can still withdraw the block.
 type detachedRequest struct {
-	cancel context.CancelFunc
+	network *Network
+	cancel  context.CancelFunc
 	// One of these is closed once the first caller has taken the answer, or has left without it.
 	taken, left chan struct{}
 	// progress holds a token when more of the answer has come. The fields below are set once done is closed.
@@ -149,13 +176,16 @@ func (d *detachedRequests) take(url string, only *detachedRequest) *detachedRequ
 	if only != nil && r != only {
 		return nil
 	}
-	delete(d.byURL, url)
+	if r != nil {
+		delete(d.byURL, url)
+		r.network.kept.Add(-1)
+	}
 	return r
 }
 
-// keep holds r for the next caller, or ends it if there is no room. Strangers leave half of that.
+// keep holds r for the next caller, or ends it if there is no room. Strangers leave half of that, and all clients keep at most half as many as the worker has connections.
 func (d *detachedRequests) keep(sent request, r *detachedRequest) {
-	url, room := sent.url, maxDetached
+	n, url, room := r.network, sent.url, maxDetached
 	if sent.toStranger {
 		room /= 2
 	}
@@ -164,8 +194,9 @@ func (d *detachedRequests) keep(sent request, r *detachedRequest) {
 	if d.byURL == nil {
 		d.byURL = map[string]*detachedRequest{}
 	}
-	if len(d.byURL) < room && d.byURL[url] == nil {
+	if len(d.byURL) < room && n.kept.Load() < int64(n.connections/2) && d.byURL[url] == nil {
 		d.byURL[url] = r
+		n.kept.Add(1)
 	} else {
 		r.cancel()
 	}
@@ -175,7 +206,7 @@ func (a *candidate) detach(r request) *detachedRequest {
 	n := a.client.network
 	// What nobody has come back for by twice the longest wait is dropped.
 	ctx, cancel := context.WithTimeout(n.open, 2*detachedTimeouts*n.timeout)
-	d := &detachedRequest{cancel: cancel, progress: make(chan struct{}, 1), done: make(chan struct{}), taken: make(chan struct{}), left: make(chan struct{})}
+	d := &detachedRequest{network: n, cancel: cancel, progress: make(chan struct{}, 1), done: make(chan struct{}), taken: make(chan struct{}), left: make(chan struct{})}
 	n.detached.Go(func() {
 		d.body, d.err = a.send(ctx, r, detachedTimeouts*n.timeout, func() {
 			select {

@@ -144,6 +144,14 @@ func (c *Client) noteHead(a *candidate, head cid.Cid) {
 	c.manyAddrs = c.manyAddrs || a != c.primary()
 }
 
+// noteUnasked records that the worker has failed to ask an address for the head. Its silence, if any, starts again.
+func (c *Client) noteUnasked(a *candidate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a.lateHead.Store(nil)
+	a.silentSince = time.Now()
+}
+
 // source needs c.mu. It returns the address with the best claim among those that serve head, or nil.
 func (c *Client) source(head cid.Cid) (best *candidate) {
 	for i, a := range c.bySeniority() {

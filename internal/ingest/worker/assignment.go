@@ -159,17 +159,16 @@ func (p peers) Report(reach reach.Reach) {
 	p.c.reach = reach
 }
 
-func (p peers) Heard() { p.w.heardAt.Store(new(time.Now())) }
+func (p peers) Heard() { p.w.lastHeard.Store(p.c) }
 
 func (p peers) Blame(since time.Time) silence.Blame {
 	p.w.mu.Lock()
 	defer p.w.mu.Unlock()
-	switch {
-	case slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach() != reach.NoHead }):
+	if slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach() != reach.NoHead }) {
 		return silence.BlameOpen
-	case p.w.heardAt.Load().After(since):
+	}
+	if signal(p.w.linkInDoubt); p.w.heardAt.Load().After(since) {
 		return silence.BlamePublisher
 	}
-	signal(p.w.linkInDoubt)
 	return silence.BlameEither
 }

@@ -77,6 +77,11 @@ func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
+	if ready, is := value.(encodedAnswer); is {
+		defer ready.written()
+		_, _ = w.Write(ready.body) // as below
+		return
+	}
 	_ = json.NewEncoder(w).Encode(value) // fails only if the client has gone
 }
 
@@ -121,22 +126,22 @@ func (w *Worker) Handler() http.Handler {
 	mux := http.NewServeMux()
 	announce := promhttp.InstrumentHandlerCounter(w.metrics.announces, w.takeAnnounce(newSenders(), web.NewGate(waitingAnnounces)))
 	queries, batches, lists := web.NewGate(maxQueries), web.NewGate(maxBatches), web.NewGate(maxLists)
-	sample := newProviderSample(w.ledger.FirstProviders)
+	sample, shared := newProviderSample(w.ledger.FirstProviders), newAnswers(w.Budget.Share)
 	for prefix, form := range map[string]statusForm{"": ownForm{w}, "/ipni": ipniForm{}} {
 		handle := func(method, path string, h http.Handler) { mux.Handle(method+" "+prefix+path, h) }
 		api := statusAPI{w, form}
 		handle("PUT", "/announce", announce)
 		handle("PUT", "/ingest/announce", announce)
-		handle("GET", "/providers", w.unlessStuck(sampleOr(gated(queries, sample.get), gated(lists, w.getProviders))))
-		handle("GET", "/providers/{id}", w.unlessStuck(gated(queries, w.getProvider)))
-		handle("GET", "/providers/{id}/contexts", gated(lists, w.getContexts))
-		handle("GET", "/sync/status", gated(lists, api.getChains))
+		handle("GET", "/providers", w.unlessStuck(sampleOr(gated(queries, sample.get), gated(lists, shared.list(w.getProviders)))))
+		handle("GET", "/providers/{id}", w.unlessStuck(gated(queries, shared.single(w.getProvider))))
+		handle("GET", "/providers/{id}/contexts", gated(lists, shared.single(w.getContexts)))
+		handle("GET", "/sync/status", gated(lists, shared.list(api.getChains)))
 		handle("GET", "/sync/status/{id}", w.named(gated(queries, api.getChain)))
 		handle("GET", "/sync/status/ad/{cid}", gated(queries, api.getAd))
 		handle("POST", "/sync/status/ad", gated(batches, api.postAds))
 		handle("OPTIONS", "/sync/status/ad", http.HandlerFunc(allowJSONPost))
 	}
-	mux.Handle("GET /explain/{id}", gated(queries, w.getExplanation))
+	mux.Handle("GET /explain/{id}", gated(queries, shared.single(w.getExplanation)))
 	return mux
 }
 
@@ -210,7 +215,7 @@ func pathPeer(r *http.Request) (peer.ID, error) {
 
 func (w *Worker) getProviders(r *http.Request) (any, error) {
 	providers, err := w.ledger.Providers(r.Context())
-	return describeAll(providers, describeProvider), err
+	return describeLazily(providers, describeProvider), err
 }
 
 func (w *Worker) getProvider(r *http.Request) (any, error) {

@@ -10,8 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
-	"github.com/hushdex/hushdex/internal/ingest/ahead"
-	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 )
 
 type metrics struct {
@@ -56,6 +54,10 @@ func newMetrics(w *Worker) *metrics {
 	})
 	gauge("announces_waiting", "Announces that wait for the catalog to take earlier ones.", w.intake.Waiting)
 	gauge("chains_queued", "Chains that wait for the catalog to answer others, before they ask their publishers for more.", w.gate.Waiting)
+	gauge("chains_awaiting_memory", "Chains with a backlog that wait for others to finish, since the worker has no memory for more advertisements.", func() int {
+		_, n := w.turns.AdsInHand()
+		return n
+	})
 	gauge("turns_limit", "Chains that may read and seal entries at once.", func() int { return turns })
 	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
 	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })
@@ -63,9 +65,9 @@ func newMetrics(w *Worker) *metrics {
 	gauge("keys_disk_full", "1 while the disk has no room for more of the keys by which repeats are dropped.", func() int {
 		return oneIf(w.keys.Full())
 	})
-	gauge("prefetch_limit_bytes", "Memory that chains may share for entries fetched ahead of their turn.", func() int { return limits.SharedPrefetch })
+	gauge("prefetch_limit_bytes", "Memory that chains may share for entries fetched ahead of their turn.", func() int { return w.Budget.Share })
 	gauge("prefetch_bytes", "How much of that is in use.", w.turns.Prefetched)
-	gauge("read_ahead_limit_bytes", "Memory that chains may share for advertisements fetched ahead of their walks.", func() int { return ahead.SharedMemory })
+	gauge("read_ahead_limit_bytes", "Memory that chains may share for advertisements fetched ahead of their walks.", func() int { return w.Budget.Share })
 	gauge("read_ahead_bytes", "How much of that is in use.", w.aheadMemory.Used)
 
 	if w.Metrics != nil {

@@ -17,7 +17,7 @@ import (
 type ownForm struct{ worker *Worker }
 
 func (ownForm) chain(p wire.Publisher) any      { return describeChain(p) }
-func (ownForm) chains(all []wire.Publisher) any { return describeAll(all, describeChain) }
+func (ownForm) chains(all []wire.Publisher) any { return describeLazily(all, describeChain) }
 
 // An AdStatus is the answer to /sync/status/ad/{cid}.
 type AdStatus struct {

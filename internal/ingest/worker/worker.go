@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
+	"github.com/hushdex/hushdex/internal/ingest/budget"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/repeats"
@@ -53,6 +55,8 @@ type Config struct {
 	// Mesh reaches the other workers. What they send goes to Receive.
 	Mesh       loop.Network
 	Publishers *fetch.Network
+	// Budget is the memory that it may use. The default is the process's.
+	Budget budget.Budget
 	// Open admits providers that are not on the allow list. The log's settings take the place of this and of Timing: see terms.
 	Open   bool
 	Timing chain.Timing
@@ -87,9 +91,10 @@ type Worker struct {
 	joinErr atomic.Pointer[error]
 	// absentURLs and runningURLs tell of the workers' URLs. Each is nil until those have been tried.
 	absentURLs, runningURLs atomic.Pointer[triedURLs]
-	// heardAt is when any publisher last served a head.
-	heardAt atomic.Pointer[time.Time]
-	// linkInDoubt holds a token when a publisher is silent and no other has answered since.
+	// lastHeard is the chain whose publisher last served a head, or nil. heardAt is when checkLink last got one.
+	lastHeard atomic.Pointer[followed]
+	heardAt   atomic.Pointer[time.Time]
+	// linkInDoubt holds a token when a publisher is silent.
 	linkInDoubt chan struct{}
 	// nudged holds a token when the ledger may have a notice for this worker.
 	nudged    chan struct{}
@@ -108,14 +113,15 @@ type Worker struct {
 // New returns a worker that is not yet running.
 func New(cfg Config) *Worker {
 	disk, gate := &disk{FS: cfg.FS}, fair.NewGate()
-	cfg.FS = disk
+	cfg.FS, cfg.Budget = disk, cmp.Or(cfg.Budget, budget.OfProcess())
 	w := &Worker{
 		Config:      cfg,
 		Delays:      delay.Exchange{Mesh: cfg.Mesh, Board: &delay.Board{}},
 		disk:        disk,
 		tasks:       round.NewPool(),
 		gate:        gate,
-		turns:       limits.NewTurns(turns),
+		turns:       limits.NewTurns(turns, cfg.Budget.Share),
+		aheadMemory: ahead.Memory{Limit: cfg.Budget.Share},
 		throttle:    limits.NewThrottle(),
 		nudged:      make(chan struct{}, 1),
 		linkInDoubt: make(chan struct{}, 1),
@@ -123,7 +129,7 @@ func New(cfg Config) *Worker {
 		chains:      map[peer.ID]*followed{},
 	}
 	steps := outbox.New(cfg.Catalog, func() int { return len(w.roster.Load().Workers) })
-	w.ledger = wire.Client{Catalog: meteredCatalog{gatedCatalog{wire.Blocking(steps), gate}}}
+	w.ledger = wire.Client{Catalog: talliedCatalog{meteredCatalog{gatedCatalog{wire.Blocking(steps), gate}}}}
 	w.ingested.notes = map[string]publisherNotes{}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})

@@ -43,6 +43,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/budget"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
@@ -84,7 +85,7 @@ func startWorker(t *testing.T, c *ledgertest.Catalog, name string, edit ...func(
 		Self: control.Worker{Name: name, Mesh: loop.Addr(name)}, Catalog: ledgertest.Conn{Catalog: c, Role: auth.Ingest}, Mesh: silentMesh{},
 		Publishers: fetch.NewNetwork(fetch.Options{AllowPrivate: true, Timeout: time.Hour}),
 		Open:       true, Timing: chain.DefaultTiming,
-		FS: vfs.NewMem(), Dir: "spool", KeysDir: "keys", Log: slog.New(slog.DiscardHandler), Metrics: metrics,
+		Budget: budget.For(2<<30, 1<<20), FS: vfs.NewMem(), Dir: "spool", KeysDir: "keys", Log: slog.New(slog.DiscardHandler), Metrics: metrics,
 	}
 	for _, f := range edit {
 		f(&cfg)

@@ -168,6 +168,7 @@ func (b *builder) close() {
 	for _, next := range b.ahead {
 		next.loaded()
 		b.window.Release(next.bundles)
+		b.round.Claim.Adjust(-next.charge)
 	}
 	b.window.Close()
 	b.budget.Charge(-b.stepsCharged)

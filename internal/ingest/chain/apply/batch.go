@@ -16,11 +16,19 @@ import (
 // for the steps sent before the question, which takes longer than fetching a batch's entries.
 const BatchesAhead = 3
 
+// adCost is about the memory of an advertisement in a batch, with its verdict, its job and its op. Its fields take twice their size beside that.
+const (
+	adCost      = 2 << 10
+	usualFields = 256
+)
+
 // A batch is a segment, or several short ones, that is being put to the ledger.
 type batch struct {
 	segments int
 	ads      wire.Ads
 	readErr  error
+	// charge is what it has of the round's claim.
+	charge int
 	// The fields below are a task's until loaded returns.
 	loaded   func()
 	verdicts []wire.Verdict
@@ -42,7 +50,20 @@ func readBatch(from *backlog.Backlog, segments []backlog.Segment) *batch {
 			size += ads[i].Size()
 		}
 	}
+	b.charge = len(b.ads)*adCost + 2*size
 	return b
+}
+
+// expectedCharge is about that of the batch that begins with the first of segments.
+func expectedCharge(segments []backlog.Segment) int {
+	ads := segments[0].Len()
+	for _, s := range segments[1:] {
+		if ads+s.Len() > backlog.SegmentAds {
+			break
+		}
+		ads += s.Len()
+	}
+	return ads * (adCost + 2*usualFields)
 }
 
 // wanted returns the entries that the verdicts say are to be fetched.
@@ -65,30 +86,65 @@ func (b *builder) wantsBundles() bool {
 	return !b.steps.Progress().Blocked.Defined() && b.window.WantsBundles()
 }
 
+// loadAhead loads as many batches as there is memory for.
 func (b *builder) loadAhead() {
 	rest := b.later
 	for _, next := range b.ahead {
 		rest = rest[next.segments:]
 	}
-	for len(b.ahead) < BatchesAhead && len(rest) > 0 {
-		next, bundled := readBatch(b.backlog, rest), b.wantsBundles()
-		next.verdicts = b.round.Judged.Of(b.round.Now(), next.ads)
-		next.loaded = b.round.Runtime.Start(func() {
-			if next.verdicts == nil {
-				next.askErr = b.round.Turns.Judge(b.fetching, len(next.ads), func() (err error) {
-					next.verdicts, err = b.round.Verdicts(next.ads)
-					return err
-				})
-			}
-			if bundled {
-				next.bundles = b.window.StartBundles(next.wanted())
-			}
-		})
-		b.ahead, rest = append(b.ahead, next), rest[next.segments:]
+	for len(b.ahead) < BatchesAhead && len(rest) > 0 && b.round.Claim.TryTake(expectedCharge(rest)) {
+		rest = rest[b.load(rest).segments:]
 	}
 }
 
+// load begins to load the batch that begins with the first of segments. Its expectedCharge must have been taken.
+func (b *builder) load(segments []backlog.Segment) *batch {
+	next, bundled := readBatch(b.backlog, segments), b.wantsBundles()
+	b.round.Claim.Adjust(next.charge - expectedCharge(segments))
+	next.verdicts = b.round.Judged.Of(b.round.Now(), next.ads)
+	next.loaded = b.round.Runtime.Start(func() {
+		if next.verdicts == nil {
+			next.askErr = b.round.Turns.Judge(b.fetching, len(next.ads), func() (err error) {
+				next.verdicts, err = b.round.Verdicts(next.ads)
+				return err
+			})
+		}
+		if bundled {
+			next.bundles = b.window.StartBundles(next.wanted())
+		}
+	})
+	b.ahead = append(b.ahead, next)
+	return next
+}
+
+// awaitBatch loads the next batch, if there has been no memory for that. The builder waits for it empty-handed.
+func (b *builder) awaitBatch() error {
+	if len(b.ahead) > 0 {
+		return nil
+	}
+	switch charge := expectedCharge(b.later); {
+	case b.round.Claim.TryTake(charge):
+	case b.span != nil: // which cannot be put down, and ends within a step
+		b.round.Claim.Adjust(charge)
+	default:
+		if err := cmp.Or(b.window.Use(nil, nil), b.rest()); err != nil {
+			return err
+		}
+		b.planned = forecasts{} // The ledger has seen all of it.
+		b.backlog.Unload()
+		if err := b.round.AwaitMemory(charge); err != nil {
+			return err
+		}
+		b.draft.begun = b.round.Now()
+	}
+	b.load(b.later)
+	return nil
+}
+
 func (b *builder) applyBatch() error {
+	if err := b.awaitBatch(); err != nil {
+		return err
+	}
 	present := b.ahead[0]
 	present.loaded()
 	if present.readErr != nil {
@@ -99,6 +155,7 @@ func (b *builder) applyBatch() error {
 		return err
 	}
 	b.later, b.ahead, b.kept = b.later[present.segments:], slices.Delete(b.ahead, 0, 1), nil
+	defer b.round.Claim.Adjust(-present.charge)
 	b.loadAhead()
 	if err := b.window.Use(present.bundles, b.awaitPublisher); err != nil {
 		return err
@@ -136,9 +193,9 @@ func (b *builder) apply(j *job) error {
 	return b.ingest(j)
 }
 
-// pause commits what the builder has, and returns round.ErrPaused, if the round's time is up and it has got anywhere.
+// pause commits what the builder has, and returns round.ErrPaused, if it has got anywhere, and its time is up or others need its memory.
 func (b *builder) pause() error {
-	if !b.round.TimeIsUp() || b.span != nil {
+	if !b.round.TimeIsUp() && !b.round.Claim.Overdue() || b.span != nil {
 		return nil
 	}
 	if pending, _ := b.steps.Pending(); !b.steps.Tally().Applied && pending+len(b.draft.Ops) == 0 {

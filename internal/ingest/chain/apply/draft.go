@@ -134,10 +134,10 @@ func (b *builder) flush() error {
 	if len(d.Ops) > 0 {
 		turn.SetBusy()
 	}
-	if err == nil && turn.Wanted() {
+	if err == nil && turn.Wanted() && (!b.hasPieces() || !b.budget.WindDown()) {
 		b.draft, err = &draft{}, b.steps.Await()
 		b.giveTurn()
-		if err == nil && !d.AtHead && d.Size > limits.LightWork {
+		if err == nil && !d.AtHead && d.Size > limits.LightWork && len(b.jobs) > 0 {
 			err = b.takeTurn()
 		}
 	}

@@ -78,6 +78,14 @@ func (b *builder) await(j *job) (*download.Piece, error) {
 			}
 		}
 		switch {
+		case p == nil && b.budget.WindsDown():
+			if err := b.flushOps(); err != nil { // which may pass the turn on, and wait for the next
+				return nil, err
+			} else if b.budget.WindsDown() {
+				if err := b.rest(); err != nil {
+					return nil, err
+				}
+			}
 		case p == nil:
 		case errors.Is(p.Err, download.ErrNoRoom):
 			j.download.Consume()

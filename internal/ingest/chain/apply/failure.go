@@ -55,6 +55,9 @@ func (b *builder) failed(j *job, p *download.Piece) error {
 	switch unreadable := isUnreadable(err); {
 	case j.op.Action == wire.Refetch:
 		return round.RefetchError{Err: fmt.Errorf("fetching entries %s of context %q of %s again: %w", ad, j.op.Ad.ContextID, j.op.Ad.Provider, err)}
+	case errors.Is(err, fetch.ErrLocal): // which is no reason to go on without them
+		b.state.failure.clear(ad)
+		return round.Blockedf(ad, "fetching the entries of advertisement %s: %w", ad, err)
 	case unreadable && j.op.Continues: // Its first pieces cannot be taken back, as a rejection would.
 		why := round.Reason(fmt.Errorf("the rest of its entries cannot be read: %w", err))
 		return b.giveUp(j, wire.Op{Action: wire.SkipMissing, Ad: j.op.Ad, Continues: true, Reason: why})

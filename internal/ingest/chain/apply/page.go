@@ -15,11 +15,20 @@ import (
 )
 
 // A Page fetches one page of a provider's debts, in order: the entries that are to be fetched again, or that were postponed.
-type Page struct{ builder *builder }
+type Page struct {
+	builder *builder
+	// charge is what it has of the round's claim.
+	charge int
+}
 
 // OpenPage begins to download debts, with a window of so many or, with 0, as a backlog would. The Page must be closed.
+// It leaves out the last of them if memory is short, since a wait would hold up the live chain.
 func (a *Applier) OpenPage(provider peer.ID, debts []wire.Debt, window int) (Page, error) {
+	for !a.round.Claim.TryTake(len(debts) * adCost) {
+		debts = debts[:len(debts)/2]
+	}
 	b := a.newBuilder()
+	page := Page{b, len(debts) * adCost}
 	var roots []cid.Cid
 	for _, d := range debts {
 		ad := wire.Ad{CID: d.Entries, Provider: provider, ContextID: d.ContextID, Entries: d.Entries}
@@ -36,16 +45,19 @@ func (a *Applier) OpenPage(provider peer.ID, debts []wire.Debt, window int) (Pag
 	}
 	if b.wantsBundles() {
 		if err := b.window.Use(b.window.StartBundles(roots), b.awaitPublisher); err != nil {
-			b.close()
+			page.Close()
 			return Page{}, err
 		}
 	}
 	b.window.Resize(cmp.Or(window, b.window.Size()))
-	return Page{b}, nil
+	return page, nil
 }
 
 // Close ends the page's downloads.
-func (p Page) Close() { p.builder.close() }
+func (p Page) Close() {
+	p.builder.close()
+	p.builder.round.Claim.Adjust(-p.charge)
+}
 
 // Len returns how many debts are left.
 func (p Page) Len() int { return len(p.builder.jobs) }

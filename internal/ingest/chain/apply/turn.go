@@ -14,7 +14,19 @@ const (
 
 func (b *builder) takeTurn() error {
 	defer b.noteTurn()
-	return b.round.Turn.Take(b.round.Ctx)
+	return b.round.Turn.Take(b.round.Ctx, b.budget.IsHeavy())
+}
+
+// hasPieces reports whether the current job has any that are under way or unused.
+func (b *builder) hasPieces() bool {
+	return len(b.jobs) > 0 && b.jobs[0].download != nil && b.jobs[0].download.First() != nil
+}
+
+// rest commits all that the builder has, and gives up its turn.
+func (b *builder) rest() error {
+	err := b.commitOps()
+	b.giveTurn()
+	return err
 }
 
 func (b *builder) giveTurn() {

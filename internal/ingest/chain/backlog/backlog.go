@@ -72,6 +72,9 @@ func (b *Backlog) Segments() []Segment { return b.segments }
 // Reverse is for a backlog whose segments were added newest first.
 func (b *Backlog) Reverse() { slices.Reverse(b.segments) }
 
+// Unload is for a backlog that must wait. It moves to the disk what takes memory, if it can.
+func (b *Backlog) Unload() { b.spool.unload() }
+
 // Clear empties the backlog, and deletes its file.
 func (b *Backlog) Clear() {
 	b.spool.close()

@@ -114,7 +114,7 @@ func readManifest(file vfs.File, header []byte) (*Backlog, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, last := &spool{file: file, onDisk: info.Size()}, make([]byte, extentSize)
+	s, last := &spool{left: file, onDisk: info.Size()}, make([]byte, extentSize)
 	if _, err := file.ReadAt(last, max(s.onDisk-extentSize, 0)); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -13,6 +14,8 @@ import (
 const (
 	// spoolMemory is how much a spool holds before it needs a file. Most rounds find a few advertisements.
 	spoolMemory = 32 << 10
+	// idleMemory is how much it keeps while it waits.
+	idleMemory = 4 << 10
 	// A spool may take spoolPerAd for each advertisement of its chain's quota, and leastSpoolLimit in any case.
 	// That is more than the longest context ID, metadata and links take. Addresses that repeat are compressed.
 	spoolPerAd      = 2 << 10
@@ -58,8 +61,10 @@ type spool struct {
 	name string
 	// limit follows the chain's quota, which may change.
 	limit func() int64
-	// The contents are what is in file, and then tail.
-	file   vfs.File
+	// The contents are what is on the disk, and then tail. The file is open only during a call, since there may be more spools than descriptors.
+	// Only a spool that a crashed process has left has it in left.
+	left   vfs.File
+	made   bool
 	onDisk int64
 	tail   []byte
 }
@@ -91,11 +96,11 @@ func (s *spool) flush() (err error) {
 	if usage, err := s.fs.GetDiskUsage(s.fs.PathDir(s.name)); err == nil && uint64(s.onDisk)/shareOfFree > usage.AvailBytes {
 		return fmt.Errorf("%w: the chain's unapplied advertisements take %d MiB of it, which is over twice what is still free", round.ErrDisk, s.onDisk>>20)
 	}
-	if s.file == nil {
-		s.file, err = s.fs.OpenReadWrite(s.name, vfs.WriteCategoryUnspecified)
-	}
+	s.made = true
+	file, err := s.fs.OpenReadWrite(s.name, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = s.file.WriteAt(s.tail, s.onDisk)
+		_, err = file.WriteAt(s.tail, s.onDisk)
+		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		return fmt.Errorf("%w: writing the spool: %w", round.ErrDisk, err)
@@ -104,12 +109,30 @@ func (s *spool) flush() (err error) {
 	return nil
 }
 
+func (s *spool) unload() {
+	if s != nil && len(s.tail) > idleMemory {
+		_ = s.flush() // The next put tries again, and reports a failure.
+	}
+}
+
+func (s *spool) readAt(data []byte, offset int64) (err error) {
+	file := s.left
+	if file == nil {
+		if file, err = s.fs.Open(s.name); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	_, err = file.ReadAt(data, offset)
+	return err
+}
+
 func (s *spool) get(e extent) ([]byte, error) {
 	if e.offset >= s.onDisk {
 		return s.tail[e.offset-s.onDisk:][:e.size], nil
 	}
 	data := make([]byte, e.size)
-	if _, err := s.file.ReadAt(data, e.offset); err != nil {
+	if err := s.readAt(data, e.offset); err != nil {
 		return nil, fmt.Errorf("%w: reading the spool: %w", round.ErrDisk, err)
 	}
 	if crc32.ChecksumIEEE(data) != e.sum {
@@ -119,9 +142,7 @@ func (s *spool) get(e extent) ([]byte, error) {
 }
 
 func (s *spool) close() {
-	if s != nil && s.file != nil {
-		// The worker clears out the folder when it next starts.
-		_ = s.file.Close()
-		_ = s.fs.Remove(s.name)
+	if s != nil && s.made {
+		_ = s.fs.Remove(s.name) // The worker clears out the folder when it next starts.
 	}
 }

@@ -9,8 +9,8 @@ const (
 	LightWork = 32 << 10
 	// OwnPrefetch is those that it may hold with one.
 	OwnPrefetch = 2 << 20
-	// SharedPrefetch is what all of a worker's chains may hold beyond those.
-	SharedPrefetch = 128 << 20
+	// MostPrefetch is what it may hold in all, while the worker's share for entries has room.
+	MostPrefetch = 128 << 20
 	// LeastPiece is what any piece counts for, so that chunks without hashes cannot pile up.
 	LeastPiece = 2 << 10
 	// FetchOverhead is the memory that a piece takes while it is fetched and decoded, as a multiple of its sealed size.
@@ -24,6 +24,8 @@ type Budget struct {
 	mu       sync.Mutex
 	held     int
 	hasTurn  bool
+	// windsDown is set while the chain keeps its turn only to use up its pieces.
+	windsDown bool
 	// pieceSize is about the largest of the recent pieces, or 0 before the first.
 	pieceSize int
 }
@@ -36,26 +38,26 @@ func NewBudget(turns *Turns, throttle *Throttle, hasTurn bool) *Budget {
 // A Reservation is the room for a piece that is being fetched.
 type Reservation struct {
 	charge int
-	// sure means that the piece is kept whatever its size.
-	sure bool
+	// needed means that the piece is kept whatever its size, if the chain still has its turn. sure means that it is kept in any case.
+	needed, sure bool
 }
 
 // Sure returns a reservation whose piece is kept whatever its size.
-func (r Reservation) Sure() Reservation { return Reservation{r.charge, true} }
+func (r Reservation) Sure() Reservation { return Reservation{charge: r.charge, sure: true} }
 
 // Most is the bytes worth holding. Sealing far ahead of a throttled chain would be the very burst that is to be avoided.
 func (b *Budget) Most() int {
-	return max(SharedPrefetch/maxRate*b.throttle.Rate(), OwnPrefetch)
+	return max(MostPrefetch/maxRate*b.throttle.Rate(), OwnPrefetch)
 }
 
-// Reserve charges for a piece that is about to be fetched, if there is room. With a turn there always is for one that is needed.
+// Reserve charges for a piece that is about to be fetched, if there is room. With a turn there always is for one that is needed, until WindDown.
 func (b *Budget) Reserve(needed bool) (r Reservation, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r = Reservation{FetchOverhead * max(b.pieceSize, LeastPiece), needed && b.hasTurn}
+	r = Reservation{charge: FetchOverhead * max(b.pieceSize, LeastPiece), needed: needed && b.hasTurn}
 	switch after := b.held + r.charge; {
-	case b.pieceSize == 0 && !needed && !b.hasTurn:
-	case r.sure, after <= b.own():
+	case b.windsDown, b.pieceSize == 0 && !needed && (!b.hasTurn || b.turns.short()):
+	case r.needed, after <= LightWork, after <= b.own() && !b.turns.short():
 		ok = true
 	case needed, r.charge <= LightWork && after <= OwnPrefetch:
 		ok = b.turns.CanSpare(r.charge) || b.turns.canLend(r.charge)
@@ -64,6 +66,7 @@ func (b *Budget) Reserve(needed bool) (r Reservation, ok bool) {
 	}
 	if ok {
 		b.add(r.charge)
+		b.await(r.charge)
 	}
 	return r, ok
 }
@@ -74,7 +77,32 @@ func (b *Budget) Settle(r Reservation, size int) (kept bool) {
 	defer b.mu.Unlock()
 	b.pieceSize = max(size, b.pieceSize/2)
 	b.add(-r.charge)
-	return b.holdIf(size, r.sure || size <= r.charge || b.turns.CanKeep(size))
+	b.await(-r.charge)
+	promised := r.needed || size <= r.charge
+	return b.holdIf(size, r.sure || r.needed && b.hasTurn || promised && !b.turns.overflows(size) || b.turns.CanKeep(size))
+}
+
+// WindDown reports whether the chain should keep a turn that is wanted, since there is no room for the large pieces that it would wait with.
+// It then gets no more until it has given the turn up.
+func (b *Budget) WindDown() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.windsDown = b.windsDown || b.hasTurn && b.pieceSize > LightWork && b.turns.short()
+	return b.windsDown
+}
+
+// WindsDown reports whether WindDown has said so in this turn.
+func (b *Budget) WindsDown() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.windsDown
+}
+
+// IsHeavy reports whether the chain holds more than LightWork.
+func (b *Budget) IsHeavy() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.held > LightWork
 }
 
 // Hold charges for something that has been fetched, if there is room.
@@ -97,11 +125,11 @@ func (b *Budget) SetTurn(has bool) {
 	defer b.mu.Unlock()
 	held := b.held
 	b.add(-held)
-	b.hasTurn = has
+	b.hasTurn, b.windsDown = has, b.windsDown && has
 	b.add(held)
 }
 
-// holdIf, own and add need b.mu.
+// The methods below need b.mu.
 func (b *Budget) holdIf(size int, mayBorrow bool) bool {
 	if !mayBorrow && b.held+size > b.own() {
 		return false
@@ -115,6 +143,12 @@ func (b *Budget) own() int {
 		return OwnPrefetch
 	}
 	return LightWork
+}
+
+func (b *Budget) await(n int) {
+	if b.turns != nil {
+		b.turns.awaited.Add(int64(n))
+	}
 }
 
 func (b *Budget) add(n int) {

@@ -19,6 +19,7 @@ const (
 	// Yields means that it can fetch again, and leaves the chain to the worker that is busy with it.
 	Yields
 	// NoBlocks means that it gets a head, and that this is an old one or leads to what it cannot get or spool.
+	// It is also for a worker that has failed to ask, and so cannot say that the publisher is silent.
 	NoBlocks
 	// NoHead means that it gets no signed head.
 	NoHead
@@ -78,7 +79,7 @@ func (t *Tracker) JudgeRound(o Outcome) {
 	reach := NoBlocks
 	t.diskFailed = errors.Is(o.Blocked, round.ErrDisk)
 	switch {
-	case o.NoHead:
+	case o.NoHead && !errors.Is(o.Blocked, fetch.ErrLocal):
 		reach = NoHead
 	case !fetch.Unfetched(o.Blocked) && !t.diskFailed && (o.Blocked != nil || !o.Unfollowed):
 		t.set(Reaches)

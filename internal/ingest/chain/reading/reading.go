@@ -94,7 +94,7 @@ type Round struct {
 // It always returns a Round, which must be ended, but only one without an error may be run.
 func (g *Reading) Begin(ctx context.Context, cfg Config, limit time.Duration) (*Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round.Round{World: cfg.World, Ctx: ctx, Began: cfg.World.Runtime.Now(), Ahead: g.ahead, Turn: cfg.World.Turns.NewTurn()}
+	r := &round.Round{World: cfg.World, Ctx: ctx, Began: cfg.World.Runtime.Now(), Ahead: g.ahead, Turn: cfg.World.Turns.NewTurn(), Claim: cfg.World.Turns.NewClaim()}
 	if limit > 0 {
 		r.Until = r.Began.Add(limit)
 	}

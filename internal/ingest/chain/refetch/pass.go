@@ -3,6 +3,7 @@ package refetch
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -53,6 +54,7 @@ func (f *Refetcher) fetchPage(provider peer.ID, p *pass, until time.Time) (more 
 		return false, err
 	}
 	defer page.Close()
+	debts = slices.Clone(debts[:page.Len()]) // which frees those that it has left out
 	var passed, failures int
 	var stays bool
 	for overtime := false; page.Len() > 0 && failures < mostFailures; {

@@ -3,6 +3,7 @@
 package round
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ type Round struct {
 	// Ahead fetches advertisements before a walk needs them. It may be nil.
 	Ahead *ahead.Reader
 	Turn  *limits.Turn
+	// Claim has the memory for the advertisements that the round has in hand. It may be nil.
+	Claim *limits.Claim
 	// Judged is filled only by the walks of the live chain.
 	Judged Judged
 }
@@ -71,9 +74,29 @@ func (r *Round) VerdictOn(ad cid.Cid) (wire.Verdict, error) {
 	return verdicts[0], nil
 }
 
-// Link returns the next advertisement on a way back through the chain.
-func (r *Round) Link(ctx context.Context, id cid.Cid) (ahead.Link, error) {
-	if link, taken := r.Ahead.Take(ctx, id); taken {
+// AwaitMemory takes n bytes for a round that has given back all of its Claim. Meanwhile it holds no turn, nor anything that only saves time.
+// It returns ErrPaused if the round's time is up first.
+func (r *Round) AwaitMemory(n int) error {
+	if r.Claim.TryTake(n) {
+		return nil
+	}
+	r.Turn.Give()
+	r.Judged.Forget()
+	ctx := r.Ctx
+	if !r.Until.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, r.Until.Sub(r.Now()), ErrPaused)
+		defer cancel()
+	}
+	if err := r.Claim.Take(ctx, n, r.Ahead.Idle); err != nil {
+		return cmp.Or(r.Ctx.Err(), context.Cause(ctx))
+	}
+	return nil
+}
+
+// Link returns the next advertisement on a way back through the chain. The caller has room for so many more.
+func (r *Round) Link(ctx context.Context, id cid.Cid, room ahead.Room) (ahead.Link, error) {
+	if link, taken := r.Ahead.Take(ctx, id, room); taken {
 		return link, nil
 	}
 	return r.Source.Advertisement(ctx, id)

@@ -16,7 +16,7 @@ type Blame uint8
 const (
 	// BlameOpen means that another worker may get one.
 	BlameOpen Blame = iota
-	// BlameEither means that every worker fails, and that no other publisher has answered this one.
+	// BlameEither means that every worker fails, and that no other publisher has answered this one over a new connection.
 	// They may share a dead link, or a firewall: nobody signs an error page.
 	BlameEither
 	// BlamePublisher means that every worker fails, and that another publisher has answered this one.
@@ -95,7 +95,7 @@ func (c *Count) Unheard(now time.Time, blame Blame, l Limits, p *wire.Progress) 
 	return silence, p.Presence
 }
 
-// Unasked notes that the publisher has asked for a pause. That counts only if the requests before and after it both fail.
+// Unasked notes that the publisher was not asked. A pause that it has asked for counts only if the requests before and after it both fail.
 func (c *Count) Unasked(now time.Time, blame Blame, l Limits) {
 	if c.failed && blame == BlamePublisher {
 		c.paused += c.uncounted(now, l)

@@ -2,7 +2,6 @@ package walk
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -10,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 )
 
@@ -18,6 +18,8 @@ const (
 	stretchesAhead = 8
 	// slowStretch is when a stretch is cut short, so that status shows what a slow walk has found.
 	slowStretch = 2 * time.Second
+	// fullStretch is the memory of a whole segment, by ahead.Link's Cost.
+	fullStretch = backlog.SegmentAds*ahead.LinkOverhead + 2*backlog.SegmentBytes
 )
 
 // A stretch is consecutive advertisements of a walk, at most a segment of them.
@@ -31,6 +33,8 @@ type stretch struct {
 	// previous comes before the oldest. If fetchErr is set, it could not be fetched.
 	previous cid.Cid
 	fetchErr error
+	// cost is the memory that its advertisements take, and charge is what it has of the round's claim.
+	cost, charge int
 
 	// The fields below are a task's until checked returns.
 	checked  func()
@@ -53,11 +57,13 @@ type reader struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// size is the length of the next stretch.
-	size      int
-	waypoints []cid.Cid
-	places    map[cid.Cid]int // in waypoints; nil until the walk is long
-	guessed   map[cid.Cid]*stretch
-	tasks     []func()
+	size int
+	// lastCost is that of the last, and held is the sum of all their charges.
+	lastCost, held int
+	waypoints      []cid.Cid
+	places         map[cid.Cid]int // in waypoints; nil until the walk is long
+	guessed        map[cid.Cid]*stretch
+	tasks          []func()
 }
 
 func newReader(r *round.Round, known func(cid.Cid) bool, firstStretch int) *reader {
@@ -69,6 +75,50 @@ func (rd *reader) close() {
 	rd.cancel()
 	for _, wait := range rd.tasks {
 		wait()
+	}
+	rd.round.Claim.Adjust(-rd.held)
+}
+
+// nextCharge is the memory to take for the next stretch. It follows what the publisher has lately delivered, so one that is slow or hangs holds little.
+func (rd *reader) nextCharge() int { return min(max(4*rd.lastCost, limits.LightAds), fullStretch) }
+
+// tryCharge adds n bytes to a stretch's charge, if that needs no wait.
+func (rd *reader) tryCharge(s *stretch, n int) bool {
+	if !rd.round.Claim.TryTake(n) {
+		return false
+	}
+	s.charge, rd.held = s.charge+n, rd.held+n
+	return true
+}
+
+// awaitCharge takes the memory for a new stretch. All that read has returned must have been released.
+func (rd *reader) awaitCharge(s *stretch) error {
+	rd.dropGuesses(func(cid.Cid) bool { return true })
+	if err := rd.round.AwaitMemory(rd.nextCharge()); err != nil {
+		return err
+	}
+	s.charge, rd.held = rd.nextCharge(), rd.nextCharge()
+	return nil
+}
+
+func (rd *reader) setCharge(s *stretch, n int) {
+	rd.round.Claim.Adjust(n - s.charge)
+	s.charge, rd.held = n, rd.held+n-s.charge
+}
+
+// release is for a stretch that is settled, or not wanted.
+func (rd *reader) release(s *stretch) {
+	rd.setCharge(s, 0)
+	s.ads, s.verdicts = nil, nil
+}
+
+func (rd *reader) dropGuesses(which func(cid.Cid) bool) {
+	for ad, s := range rd.guessed {
+		if which(ad) {
+			s.checked()
+			rd.release(s)
+			delete(rd.guessed, ad)
+		}
 	}
 }
 
@@ -83,8 +133,8 @@ func (rd *reader) start(task func()) (wait func()) {
 	return wait
 }
 
-// read returns the stretch that starts at from, fetched but perhaps not yet checked.
-func (rd *reader) read(from cid.Cid) (_ *stretch, err error) {
+// read returns the stretch that starts at from, fetched but perhaps not yet checked. It fills s, which has its charge, unless it has guessed that stretch.
+func (rd *reader) read(s *stretch, from cid.Cid) (_ *stretch, err error) {
 	size := rd.size
 	rd.size = min(4*size, backlog.SegmentAds)
 	if size == backlog.SegmentAds && rd.places == nil {
@@ -99,40 +149,55 @@ func (rd *reader) read(from cid.Cid) (_ *stretch, err error) {
 	}
 	place, ok := rd.places[from]
 	if !ok {
-		return rd.readInTurn(&stretch{long: size == backlog.SegmentAds}, from, size), nil
+		s.long = size == backlog.SegmentAds
+		return rd.readInTurn(s, from, size), nil
 	}
-	maps.DeleteFunc(rd.guessed, func(ad cid.Cid, _ *stretch) bool {
-		return rd.places[ad] < place || rd.places[ad] >= place+stretchesAhead
-	})
-	if rd.round.Shortcuts != nil && rd.round.Shortcuts.SendsAdBatches() && rd.guessed[from] == nil { // batches from several waypoints would overlap
-		return rd.readInTurn(&stretch{long: true, marked: true}, from, backlog.SegmentAds), nil
+	rd.dropGuesses(func(ad cid.Cid) bool { return rd.places[ad] < place || rd.places[ad] >= place+stretchesAhead })
+	if rd.round.Shortcuts == nil || !rd.round.Shortcuts.SendsAdBatches() { // batches from several waypoints would overlap
+		rd.guess(rd.waypoints[place:min(place+stretchesAhead, len(rd.waypoints))])
 	}
-	for _, ad := range rd.waypoints[place:min(place+stretchesAhead, len(rd.waypoints))] {
-		if rd.guessed[ad] == nil {
-			s := &stretch{long: true, marked: true}
-			s.checked, rd.guessed[ad] = rd.start(func() { rd.check(rd.fetch(s, ad, backlog.SegmentAds)) }), s
+	guess := rd.guessed[from]
+	if guess == nil {
+		s.long, s.marked = true, true
+		return rd.readInTurn(s, from, backlog.SegmentAds), nil
+	}
+	rd.release(s)
+	delete(rd.guessed, from)
+	guess.checked()
+	rd.setCharge(guess, guess.cost)
+	return guess, nil
+}
+
+// guess starts the stretches at some waypoints, as far as there is memory.
+func (rd *reader) guess(waypoints []cid.Cid) {
+	for _, ad := range waypoints {
+		s := &stretch{long: true, marked: true}
+		if rd.guessed[ad] != nil {
+			continue
+		} else if !rd.tryCharge(s, fullStretch) {
+			return
 		}
+		s.checked, rd.guessed[ad] = rd.start(func() { rd.check(rd.fetch(s, ad, backlog.SegmentAds, func() bool { return false })) }), s
 	}
-	rd.guessed[from].checked()
-	return rd.guessed[from], nil
 }
 
 func (rd *reader) readInTurn(s *stretch, from cid.Cid, n int) *stretch {
-	rd.fetch(s, from, n)
-	s.checked = rd.start(func() { rd.check(s) })
+	rd.fetch(s, from, n, func() bool { return rd.tryCharge(s, max(s.cost-s.charge, 0)+limits.LightAds) })
+	rd.setCharge(s, s.cost)
+	rd.lastCost, s.checked = s.cost, rd.start(func() { rd.check(s) })
 	return s
 }
 
-// fetch fills s with up to n advertisements. It stops before a waypoint.
-func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
+// fetch fills s with up to n advertisements. It stops before a waypoint, and once s has used up its charge, unless that can grow.
+func (rd *reader) fetch(s *stretch, from cid.Cid, n int, grow func() bool) *stretch {
 	s.previous = from
 	began := rd.round.Runtime.Now()
-	for size := 0; len(s.links) < n && size < backlog.SegmentBytes && !rd.known(s.previous); {
-		link, err := rd.round.Link(rd.ctx, s.previous)
+	for size := 0; len(s.links) < n && size < backlog.SegmentBytes && !rd.known(s.previous) && (s.cost < s.charge || grow()); {
+		link, err := rd.round.Link(rd.ctx, s.previous, ahead.Room{Ads: n - len(s.links), Bytes: s.charge - s.cost})
 		if s.fetchErr = err; err != nil {
 			break
 		}
-		s.links, s.previous, size = append(s.links, link), link.Previous, size+link.Size
+		s.links, s.previous, size, s.cost = append(s.links, link), link.Previous, size+link.Size, s.cost+link.Cost()
 		s.slow = !s.marked && rd.round.Runtime.Now().Sub(began) >= slowStretch
 		if _, ok := rd.places[s.previous]; ok || s.slow || rd.round.TimeIsUp() {
 			break

@@ -6,7 +6,9 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 )
 
@@ -88,7 +90,7 @@ func (t *Tracer) furthestFrom(id cid.Cid, trace Trace) cid.Cid {
 func (t *Tracer) linksFrom(r *round.Round, id cid.Cid, trace Trace, n int) (wire.Ads, error) {
 	ads := wire.Ads{{CID: id}}
 	for len(ads) < n && id.Defined() && id != trace.Cursor && (len(ads) == 1 || !r.TimeIsUp()) {
-		link, err := r.Link(r.Ctx, id)
+		link, err := r.Link(r.Ctx, id, ahead.Room{Ads: n - len(ads), Bytes: limits.LightAds})
 		if err != nil {
 			return ads, err
 		}

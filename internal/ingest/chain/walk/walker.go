@@ -157,8 +157,29 @@ func (k *Walker) Finish() error {
 	rd := newReader(r, k.Known, max(k.state.firstStretch, k.announcedStretch()))
 	defer rd.close()
 	var unsettled []*stretch
+	// settleAllBut reports whether the walk goes on.
+	settleAllBut := func(keep int) (bool, error) {
+		for ; len(unsettled) > keep; unsettled = unsettled[1:] {
+			err := k.settle(w, unsettled[0])
+			if delay.Found(r.Ctx, w.found.Len()); err != nil || w.findings.End != Unfinished {
+				return false, err
+			}
+			rd.release(unsettled[0])
+		}
+		return true, nil
+	}
 	for next := w.findings.Next; ; {
-		s, err := rd.read(next)
+		s := &stretch{}
+		if !rd.tryCharge(s, rd.nextCharge()) {
+			if goesOn, err := settleAllBut(0); !goesOn {
+				return err
+			}
+			w.found.Unload()
+			if err := rd.awaitCharge(s); err != nil {
+				return cmp.Or(k.steps.Await(), err)
+			}
+		}
+		s, err := rd.read(s, next)
 		if err != nil {
 			return err
 		}
@@ -168,11 +189,8 @@ func (k *Walker) Finish() error {
 		if !s.long || s.slow || s.fetchErr != nil || k.Known(next) || r.TimeIsUp() {
 			ahead = 0
 		}
-		for ; len(unsettled) > ahead; unsettled = unsettled[1:] {
-			err := k.settle(w, unsettled[0])
-			if delay.Found(r.Ctx, w.found.Len()); err != nil || w.findings.End != Unfinished {
-				return err
-			}
+		if goesOn, err := settleAllBut(ahead); !goesOn {
+			return err
 		}
 		if s.fetchErr != nil {
 			return k.endOrWait(w, s.fetchErr)
