@@ -44,10 +44,10 @@ type crowd struct {
 	running            sync.WaitGroup
 }
 
-func newCrowd(t *testing.T, share int) *crowd {
+func newCrowd(t *testing.T, share int, commit time.Duration) *crowd {
 	w := newWorld(t)
 	c := &crowd{world: w, turns: limits.NewTurns(4, share), throttle: limits.NewThrottle(), memory: ahead.Memory{Limit: share}}
-	c.catalog = &farCatalog{Catalog: w.Client(auth.Ingest).Catalog, delay: time.Second}
+	c.catalog = &farCatalog{Catalog: w.Client(auth.Ingest).Catalog, delay: commit}
 	return c
 }
 
@@ -148,7 +148,7 @@ func TestACrowdOfWalksStaysWithinItsShareAndLetsAQuietChainPass(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const chains, ads, share, cost = 40, 700, 2 << 20, 2200
-		c := newCrowd(t, share)
+		c := newCrowd(t, share, time.Second)
 		var all []*crowdSource
 		for i := range chains {
 			s := c.source(fmt.Sprint(i))
@@ -183,7 +183,7 @@ func TestACrowdOfLargeAdvertisementsStaysWithinItsShare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const chains, chunks, size, share = 40, 6, 1500, 512 << 10
-				c := newCrowd(t, share)
+				c := newCrowd(t, share, 10*time.Second)
 				c.throttle.LimitSteps(size)
 				var entries [][]int
 				for i := range chunks {
@@ -222,10 +222,10 @@ func TestACrowdOfLargeAdvertisementsStaysWithinItsShare(t *testing.T) {
 func TestSlowPublishersThatHoldAllMemoryPassItOn(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newCrowd(t, 1<<20)
+		c := newCrowd(t, 1<<20, time.Second)
 		ctx, stop := context.WithCancel(t.Context())
 		var slow []*crowdSource
-		for i := range 4 {
+		for i := range 8 {
 			s := c.source(fmt.Sprint(i))
 			s.batches, s.stall = false, 8*time.Second
 			chunks := make([][]int, 200)
@@ -242,6 +242,9 @@ func TestSlowPublishersThatHoldAllMemoryPassItOn(t *testing.T) {
 			c.load(ctx, s, nil)
 		}
 		time.Sleep(2 * time.Minute)
+		if inHand, waiting := c.turns.AdsInHand(); waiting == 0 {
+			t.Errorf("no chain waits for memory, with %d bytes in hand", inHand)
+		}
 		if took := <-c.load(ctx, other, nil); took > 8*limits.LongestHold {
 			t.Errorf("another backlog took %v", took)
 		}

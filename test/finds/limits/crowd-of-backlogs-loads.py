@@ -16,9 +16,9 @@ def test() -> tuple[bool, str]:
     worker.start(wrap=limited(MIB) if MIB else [])
     c.start().await_healthy()
     crowd.do("add", who, ads=ADS, hashes=HASHES, context="upload-")
-    began, peak, entries, waits = time.time(), 0, 0, []
+    began, peak, entries, waits, loaded = time.time(), 0, 0, [], False
     crowd.announce(who)
-    while worker.running() and entries < CHAINS * ADS * HASHES and time.time() - began < 600:
+    while worker.running() and not loaded and time.time() - began < 500:
         asked = time.time()
         crowd.do("add", quiet, ads=1, hashes=0, first=len(waits), context="quiet-")
         crowd.announce(quiet)
@@ -26,7 +26,7 @@ def test() -> tuple[bool, str]:
         waits.append(time.time() - asked)
         time.sleep(0.3)
         peak, entries = max(peak, worker.mib()), c.worker_json("/stats").get("EntriesCount", entries)
-    loaded = worker.running() and until(lambda: crowd.acknowledged(who), 30, 0.2)
+        loaded = entries > 0.98 * CHAINS * ADS * HASHES and crowd.acknowledged(who)  # The count is an estimate.
     took, answers = time.time() - began, crowd.check(who) if loaded else {}
     seen = "%d entries in %.1f s, with a peak of %d MiB. The quiet provider waited %.1f s, and at most %.1f. Answers: %s"
     return set(answers) != {"right"} or max(waits) > 10, seen % (entries, took, peak, sorted(waits)[len(waits) // 2], max(waits), answers)
