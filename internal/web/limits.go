@@ -8,14 +8,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/capacity"
 )
 
 const (
@@ -51,15 +50,13 @@ type connections struct {
 }
 
 func (cs *connections) init(registry prometheus.Registerer) {
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only for a bad argument
-	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	memory, err := capacity.Memory()
 	if err != nil {
 		memory = math.MaxInt64
 	}
 	memory = max(memory, leastMemory)
 	// A quarter of the process's files are left to its store and its peers.
-	cs.limit, cs.open = int(min(files.Cur/4*3, memory/2/connectionMemory, maxConnections)), map[*Conn]struct{}{}
+	cs.limit, cs.open = int(min(capacity.Files()/4*3, memory/2/connectionMemory, maxConnections)), map[*Conn]struct{}{}
 	cs.maxHeld = int64(min(memory/8, MaxHeld)) // which the collector can double
 	factory := promauto.With(registry)
 	cs.evicted = factory.NewCounter(prometheus.CounterOpts{

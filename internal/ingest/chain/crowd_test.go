@@ -237,7 +237,7 @@ func TestSlowPublishersThatHoldAllMemoryPassItOn(t *testing.T) {
 			slow = append(slow, s)
 		}
 		other := c.source("other")
-		other.updates(200)
+		other.updates(1000) // too many for a young round
 		for _, s := range slow {
 			c.load(ctx, s, nil)
 		}
@@ -245,7 +245,7 @@ func TestSlowPublishersThatHoldAllMemoryPassItOn(t *testing.T) {
 		if inHand, waiting := c.turns.AdsInHand(); waiting == 0 {
 			t.Errorf("no chain waits for memory, with %d bytes in hand", inHand)
 		}
-		if took := <-c.load(ctx, other, nil); took > 8*limits.LongestHold {
+		if took := <-c.load(ctx, other, nil); took > 20*time.Minute { // The first slow advertisement alone takes longer.
 			t.Errorf("another backlog took %v", took)
 		}
 		stop()

@@ -28,7 +28,7 @@ const (
 // answers bounds the memory of those whose size follows the index's data. Requests for the same one share it,
 // if they come before it is begun. So none is older than its request, and a flood of them has one query at the catalog.
 type answers struct {
-	// most is the bytes of one list.
+	// most is the bytes of one list, which is what the listener has for large answers.
 	most int
 	// An answer has a place among the lists or the singles until all its requests have passed it to the listener, which counts it from then on.
 	// A single also has largeSingles, once it has turned out large. One large answer at a time is writing.
@@ -42,7 +42,7 @@ type answers struct {
 // newAnswers takes a share of the worker's memory. Lists may take about four such, and singles two.
 func newAnswers(share int) *answers {
 	return &answers{
-		most: min(2*share, web.MaxHeld*3/4), newest: map[string]*sharedAnswer{},
+		most: min(share*3/2, web.MaxHeld*3/4), newest: map[string]*sharedAnswer{},
 		lists: semaphore.NewWeighted(1), singles: semaphore.NewWeighted(int64(share / largestReply)),
 		largeSingles: semaphore.NewWeighted(1), writing: semaphore.NewWeighted(1),
 	}
