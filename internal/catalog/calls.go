@@ -15,6 +15,7 @@ type caller struct {
 	addr loop.Addr
 	role auth.Role
 	id   uint64
+	lane loop.Lane
 	// via is the member that passed the request on, if one did.
 	via loop.Addr
 	// command is set while a stamped one awaits its reply.
@@ -26,11 +27,11 @@ func (c *Catalog) reply(to caller, kind control.Kind, body []byte) {
 		to.command.end(kind, body)
 		return
 	}
-	payload := control.Frame{Kind: kind, ID: to.id, Body: body}.Payload()
+	payload := control.ReplyFrame(kind, to.id, body).Payload()
 	if to.via == "" {
-		c.env.Send(to.addr, loop.Control, payload)
+		c.env.Send(to.addr, to.lane, payload)
 	} else {
-		c.env.Send(to.via, loop.Control, proxiedFrame{to.addr, to.role, payload}.encode(proxiedReply))
+		c.env.Send(to.via, to.lane, proxiedFrame{to.addr, to.role, payload}.encode(proxiedReply))
 	}
 }
 
@@ -52,7 +53,7 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.drop(m, err)
 		return
 	}
-	from := caller{addr: m.From, role: m.Role, id: request.ID, via: via}
+	from := caller{addr: m.From, role: m.Role, id: request.ID, lane: request.Lane(), via: via}
 	if m.Role == auth.Ingest && c.lead != nil {
 		c.lead.upkeep.NoteWorker()
 	}

@@ -229,6 +229,7 @@ func (l *leader) tick() {
 	l.steps.NoteSmallContexts(l.upkeep.SmallContexts())
 	l.steps.NoteMember(l.cfg.Self, l.shortage)
 	l.steps.Tick()
+	l.steps.Reassure(l.member.Replicating)
 	l.stamps.listNext()
 	l.watchers.wake(l.env.Now())
 	l.moveLeadToCentre()

@@ -68,8 +68,8 @@ func (c *Catalog) passOn(from caller, request control.Frame) bool {
 			c.cfg.Log.Warn("passing on the calls of a process that cannot reach the leader", "from", from.addr, "role", from.role)
 		}
 	}
-	// Steps come on a lane of their own, whose connection has another address than the one that pinged.
-	passes := span.proxied() || request.Kind == control.Commit && p.inUse()
+	// Steps and queries come on lanes of their own, whose connections have other addresses than the one that pinged.
+	passes := span.proxied() || (request.Kind == control.Commit || request.Lane() == loop.Pages) && p.inUse()
 	if passes {
 		c.env.Send(p.leader, request.Lane(), proxiedFrame{from.addr, from.role, request.Payload()}.encode(proxiedRequest))
 	}

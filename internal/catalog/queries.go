@@ -10,7 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// This file answers queries to the ledger. A client sends a query again every second until it gives up. If every copy
+// This file answers queries to the ledger. A client sends a query again after each silence, until it gives up. If every copy
 // ran, a delay of a few seconds would multiply the work, and never end. So a query runs once, and only while its caller waits.
 
 const maxQueries = 4096

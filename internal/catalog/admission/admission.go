@@ -43,6 +43,8 @@ const (
 	// smallStepReserve is extra room for small steps, such as announces, removals
 	// and an operator's commands, which should not queue behind bulk data.
 	smallStepReserve = 16 << 20
+	// reassureEvery is less than the silence after which a worker suspects its link.
+	reassureEvery = 500 * time.Millisecond
 	// maxFraming is what a step may spend on its source's name and its runs' headers.
 	maxFraming = 1 << 20
 )
@@ -61,7 +63,7 @@ type Metrics struct {
 	AcknowledgeTime   prometheus.Observer
 }
 
-// A Reply answers a step's sender. It is called once.
+// A Reply answers a step's sender. It is called once, apart from any control.Underway before that.
 type Reply func(kind control.Kind, body []byte)
 
 // A Queue holds the steps that a leader has received, from then until they are published.
@@ -95,7 +97,8 @@ type Queue struct {
 	shortages  map[loop.Addr]Shortage
 	small      control.SmallContexts
 	// pace is the bytes that were lately published.
-	pace fade.Sum
+	pace        fade.Sum
+	reassuredAt time.Duration
 }
 
 type source struct {
@@ -246,6 +249,21 @@ func (q *Queue) Refill() {
 func (q *Queue) Tick() {
 	q.Refill()
 	q.dropHeld(func(s *source) bool { return q.log.Now()-s.held[0].receivedAt >= control.MaxHold })
+}
+
+// Reassure tells workers whose steps are not yet committed to wait, for as long as the log is on its way to other members.
+// Otherwise each would give up on a narrow link, and put its step in the log again.
+func (q *Queue) Reassure(replicating func() bool) {
+	now := q.log.Now()
+	if len(q.awaiting) == 0 || now-q.awaiting[0].receivedAt < reassureEvery || now-q.reassuredAt < reassureEvery || !replicating() {
+		return
+	}
+	q.reassuredAt = now
+	for _, step := range q.awaiting {
+		if step.role == auth.Ingest && step.at > q.log.Committed && now-step.receivedAt >= reassureEvery {
+			step.reply(control.Underway, nil)
+		}
+	}
 }
 
 // Close fails the steps that are held or not yet applied, so that their workers try the next leader.

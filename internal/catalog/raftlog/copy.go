@@ -55,11 +55,15 @@ type tableCopy struct {
 	source *peer
 	want   fetch
 	index  uint64 // that the copy has applied, once a page has told
-	// asked is when want was last sent, and moved when the copy last advanced.
+	// asked is when the source was last sent anything, and moved when the copy last advanced.
 	began, asked, moved time.Duration
-	writing             bool
-	installing          bool
-	outdated            bool
+	// wait began with the last request for data, which was a repeat so many times in a row, since firstAsked.
+	firstAsked time.Duration
+	wait       loop.Wait
+	repeats    int
+	writing    bool
+	installing bool
+	outdated   bool
 	// files is nil unless the source has sent a chunk.
 	files *fileCopy
 	// failure is why it cannot be stored, and is about to be given up.
@@ -104,19 +108,42 @@ func (m *Member) startCopy(source *peer, atLeast uint64) {
 
 func (m *Member) sendFetch(c *tableCopy) {
 	c.asked = m.env.Now()
+	c.beginWait(c.asked)
 	m.env.Send(c.source.addr, loop.Control, c.want.append(m.head(c.source, fetchKind)))
 }
 
+func (c *tableCopy) beginWait(now time.Duration) {
+	if c.wait.Began = now; c.repeats == 0 {
+		c.firstAsked = now
+	}
+}
+
+// awaits reports whether what a copy has asked for may be on its way. Bytes that arrive ahead of it count as progress.
+func (m *Member) awaits(c *tableCopy) bool {
+	lane := c.source.bulk
+	// Whatever the source sends on that lane, such as a probe, is behind its replies to all that it had heard.
+	answered := m.incarnation.born + lane.echo
+	if m.env.Progress(lane.from, loop.Bulk).Moving && answered-c.firstAsked < copyTimeout {
+		c.moved = m.env.Now()
+	}
+	c.wait.With, c.wait.Lane = lane.from, loop.Bulk
+	return c.wait.Silence(m.env, answered) <= fetchRetry<<min(c.repeats, 1)
+}
+
 func (m *Member) tickCopy() {
-	switch c, now := m.copying, m.env.Now(); {
-	case c == nil:
+	c := m.copying
+	if c == nil {
+		return
+	}
+	switch awaited, now := m.awaits(c), m.env.Now(); {
 	case !c.writing && !c.files.busy() && (copyExpired(c.began, c.moved, now) || m.leader == m.id):
 		m.abandonCopy()
 	case now-c.asked <= fetchRetry:
 	case now-c.moved > maxCopyTimeout: // This disk hangs or is full. While it asks, the source keeps its checkpoint and all later log.
 	case c.files != nil:
-		m.repeatRequest(c)
-	case !c.writing:
+		m.repeatRequest(c, awaited)
+	case !c.writing && !awaited:
+		c.repeats++
 		m.sendFetch(c)
 	}
 }
@@ -146,7 +173,7 @@ func (m *Member) receivePage(p page) {
 		return
 	}
 	var err error
-	c.writing, c.installing, c.index = true, p.next == nil, p.atLeast
+	c.writing, c.installing, c.index, c.repeats = true, p.next == nil, p.atLeast, 0
 	m.env.Work(applyQueue, func() { err = m.tables.takePage(p) }, func() {
 		if err != nil || c.installing {
 			m.endCopy(c, err)

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/raftlog/filespb"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -24,6 +25,9 @@ type fileCopy struct {
 	checkpoint, chunks uint64
 	// The chunks before these numbers have been written, have been queued for that, and have been asked for.
 	written, queued, asked uint64
+	// The chunks before doubted were awaited at the first silence, when this member's age was doubtedAt. It is 0 without one.
+	doubted   uint64
+	doubtedAt time.Duration
 	// early has those that came before their turn.
 	early map[uint64]chunk
 	// checking counts the files that are written, and not yet known to be sound and durable, and checks all that were written.
@@ -34,7 +38,8 @@ type fileCopy struct {
 // busy reports whether the copy waits for this member's own disk.
 func (f *fileCopy) busy() bool { return f != nil && (f.written < f.queued || f.checking > 0) }
 
-func (m *Member) receiveChunk(k chunk) {
+// receiveChunk takes a chunk that the source sent once it had read all that this member had sent until the age echo.
+func (m *Member) receiveChunk(k chunk, echo time.Duration) {
 	c := m.copying
 	if c == nil || c.writing || k.GetCopyId() != c.want.copyID || c.files == nil && c.want.first != nil {
 		return
@@ -52,13 +57,33 @@ func (m *Member) receiveChunk(k chunk) {
 		c.files = &fileCopy{checkpoint: k.GetCheckpoint(), chunks: k.GetChunks(), asked: 1, early: map[uint64]chunk{}, folder: &incomingFolder{size: k.GetSize()}}
 	}
 	f := c.files
-	if k.GetCheckpoint() != f.checkpoint || k.GetNumber() < f.queued || k.GetNumber() >= min(f.written+copyWindow, f.chunks) {
+	if k.GetCheckpoint() != f.checkpoint {
 		return
 	}
-	f.early[k.GetNumber()], c.asked = k, m.env.Now()
+	if k.GetNumber() >= f.queued && k.GetNumber() < min(f.written+copyWindow, f.chunks) {
+		f.early[k.GetNumber()], c.repeats = k, 0
+	}
 	for ; f.early[f.queued].Chunk != nil; f.queued++ {
 		m.writeChunk(c, f.early[f.queued])
 		delete(f.early, f.queued)
+	}
+	if f.doubted != 0 && echo >= f.doubtedAt { // It was sent after all the doubted ones, so those that have not come are lost.
+		m.askFor(c, f.queued, f.doubted)
+		f.doubted = 0
+	}
+}
+
+// askFor asks for the chunks from first to before end that have not come.
+func (m *Member) askFor(c *tableCopy, first, end uint64) {
+	r := &filespb.Request{}
+	for number := first; number < end; number++ {
+		if c.files.early[number].Chunk == nil {
+			r.Chunks = append(r.Chunks, number)
+		}
+	}
+	if len(r.Chunks) > 0 {
+		c.beginWait(m.env.Now())
+		m.sendRequest(c, r)
 	}
 }
 
@@ -98,26 +123,25 @@ func (m *Member) advanceFiles(c *tableCopy, err error) {
 		m.env.Work(applyQueue, func() { err = m.tables.installFolder(f.folder, c.index) }, func() { m.endCopy(c, err) })
 	default:
 		c.moved = m.env.Now()
-		r := &filespb.Request{}
-		for f.asked = max(f.asked, f.queued); f.asked < min(f.written+copyWindow, f.chunks) && f.checking < 2*copyThreads; f.asked++ {
-			if f.early[f.asked].Chunk == nil {
-				r.Chunks = append(r.Chunks, f.asked)
-			}
-		}
-		if len(r.Chunks) > 0 {
-			m.sendRequest(c, r)
+		if first := max(f.asked, f.queued); f.checking < 2*copyThreads {
+			f.asked = max(first, min(f.written+copyWindow, f.chunks))
+			m.askFor(c, first, f.asked)
 		}
 	}
 }
 
-// repeatRequest runs when nothing has come for a while. It asks for only one chunk, since the others may
-// still be on a slow link. While this member is busy it asks for none, and only keeps the source's session.
-func (m *Member) repeatRequest(c *tableCopy) {
-	r := &filespb.Request{}
-	if f := c.files; !c.writing && !f.busy() && f.queued < f.chunks {
-		r.Chunks, f.asked = []uint64{f.queued}, f.queued+1
+// repeatRequest runs when the source has been sent nothing for a while. After a silence it asks for only one chunk, since the
+// others may have merely stalled. While chunks are awaited, or this member is busy, it only keeps the source's session.
+func (m *Member) repeatRequest(c *tableCopy, awaited bool) {
+	f := c.files
+	if awaited || c.writing || f.busy() || f.queued == f.chunks {
+		m.sendRequest(c, &filespb.Request{})
+		return
 	}
-	m.sendRequest(c, r)
+	c.repeats++
+	if m.askFor(c, f.queued, f.queued+1); f.doubted == 0 {
+		f.doubted, f.doubtedAt = f.asked, m.incarnation.stamp
+	}
 }
 
 func (m *Member) sendRequest(c *tableCopy, r *filespb.Request) {

@@ -213,18 +213,22 @@ func (m *Member) tick() {
 		m.askListed()
 	}
 	m.conclude()
+	m.tickBulk()
 	m.tickElection()
 	m.tickPaces()
 	m.tickRepair()
 	m.tickCopy()
 	if m.ticks%secondTicks == 0 {
 		m.pastCommits = [3]uint64{m.pastCommits[1], m.pastCommits[2], m.log.commit}
-		m.probeAll()
+		if m.probeAll(); m.role == raft.StateLeader {
+			m.askAll()
+		}
 		m.yieldIfSlow()
 		m.logMove()
 		m.flushTable()
 		m.trim()
 		m.scrubSome()
+		m.keepSessions()
 		m.expireSnapshots()
 	}
 	m.finishEvent()

@@ -90,10 +90,7 @@ type contact struct {
 	sent, echo  time.Duration // the latest of each that it has sent
 	lapsed      bool          // Raft holds nothing that this incarnation acknowledged
 	answer      *answer
-	// bulkAt is the tick at which a probe or an append last came, or at which this incarnation was first heard.
-	bulkAt int
-	// lateBytes is the size of those that have come late since.
-	lateBytes int
+	bulk        bulkLane
 	// wroteAt is this member's age when it last acknowledged an append.
 	wroteAt time.Duration
 	// awaitedSince is this member's age at its first question since the last answer, or 0. took is how long that answer took.
@@ -124,7 +121,7 @@ func (m *Member) Receive(msg loop.Message) {
 	e := readEnvelope(r)
 	err := r.Err()
 	if err == nil && e.from != m.cfg.Self {
-		err = m.dispatch(e, r)
+		err = m.dispatch(msg.From, e, r)
 	}
 	if err != nil {
 		m.cfg.Log.Warn("dropped a message from a member; do all run the same version?", "from", msg.From, "error", err)
@@ -132,7 +129,7 @@ func (m *Member) Receive(msg loop.Message) {
 	m.finishEvent()
 }
 
-func (m *Member) dispatch(e envelope, r *codec.Reader) error {
+func (m *Member) dispatch(from loop.Addr, e envelope, r *codec.Reader) error {
 	p := m.peer(e.from)
 	p.identity, p.heard = e.identity, m.age()
 	p.parted = !e.identity.conflicts(m.identity) && (m.rulesOut(e.settled) || p.rewriter == e.fromIncarnation)
@@ -148,7 +145,7 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 		return nil
 	}
 	if p.incarnation != e.fromIncarnation {
-		p.contact = contact{incarnation: e.fromIncarnation, bulkAt: m.ticks}
+		p.contact = contact{incarnation: e.fromIncarnation, bulk: bulkLane{passedAt: m.ticks}}
 		m.noteRestart(p)
 		m.forgetProgress(p)
 	}
@@ -167,17 +164,17 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 		if m.node == nil && !m.members.has(p.addr) {
 			m.ask(p) // It may lead members that this disk has not heard of.
 		}
-		size := r.Len()
 		msg, err := readRaft(r)
 		if msg.GetType() == pb.MsgApp {
-			m.noteBulk(p, e.sent, size)
+			m.noteBulk(p, from, e)
 		}
 		if err == nil && msg.GetFrom() == p.id {
 			m.receiveRaft(p, msg)
 		}
 		return err
 	case probeKind:
-		m.noteBulk(p, e.sent, len(r.Rest()))
+		r.Rest()
+		m.noteBulk(p, from, e)
 	case askKind:
 		m.sendAnswer(p)
 	case answerKind:
@@ -195,13 +192,16 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 		}
 	case pageKind:
 		if pg := readPage(r); r.Close() == nil {
+			m.noteBulk(p, from, e)
 			m.receivePage(pg)
 		}
 	case chunkKind:
 		k := chunk{Chunk: &filespb.Chunk{}}
 		if readProto(r, k.Chunk); r.Err() == nil {
-			k.data = r.Rest()
-			m.receiveChunk(k)
+			if k.data = r.Rest(); k.GetCheckpoint() != 0 { // The others come on the other lane.
+				m.noteBulk(p, from, e)
+			}
+			m.receiveChunk(k, e.echo)
 		}
 	case requestKind:
 		request := &filespb.Request{}

@@ -5,20 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 const (
 	// hungAfter is how long one read of the table, or one batch of Apply, may take before it counts as trouble.
 	hungAfter = 4 * time.Second
-	// probeSize is more than a jumbo frame. Members send each other that much every second, on the lane of entries.
-	probeSize = 10_000
-	// blockedTicks is how long that lane may bring nothing. The largest step takes almost that long at 1 MB/s.
-	blockedTicks = 5 * secondTicks
-	// A message on it that is lateBulk behind the other lane counts only once such messages add up to busyBulk. Less than that in blockedTicks is a crawl, and no overload.
-	lateBulk, busyBulk = 2 * time.Second, 1 << 20
-	// shunFor keeps such a leader from winning again at once, as it would with its longer log.
+	// shunFor keeps a leader that has given way for its link from winning again at once, as it would with its longer log.
 	shunFor = 30 * time.Second
 )
 
@@ -50,33 +42,6 @@ func (m *Member) yieldIfHung() {
 			return
 		}
 	}
-}
-
-func (m *Member) probeAll() {
-	for p := range m.others() {
-		m.env.Send(p.addr, loop.Bulk, append(m.head(p, probeKind), zeros[:probeSize]...))
-	}
-	if m.role == raft.StateLeader {
-		m.askAll()
-	}
-}
-
-// noteBulk takes a probe or an append.
-func (m *Member) noteBulk(p *peer, sent time.Duration, size int) {
-	if p.lateBytes += size; p.sent-sent < lateBulk || p.lateBytes >= busyBulk {
-		p.bulkAt, p.lateBytes = m.ticks, 0
-	}
-}
-
-// blocked reports whether large messages from p have stopped coming.
-func (m *Member) blocked(p *peer) bool { return p.incarnation == 0 || m.ticks-p.bulkAt > blockedTicks }
-
-// bulkSources reports whether large messages come from some other member than p, and whether they come from p.
-func (m *Member) bulkSources(p *peer) (fromOthers, fromIt bool) {
-	for other := range m.others() {
-		fromOthers = fromOthers || other != p && other.incarnation != 0 && m.ticks-other.bulkAt <= 2*secondTicks
-	}
-	return fromOthers, !m.blocked(p)
 }
 
 // yieldIfBlocked steps down if a sound majority gets large messages from each other, and cannot exchange them with this

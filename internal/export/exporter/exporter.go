@@ -45,7 +45,7 @@ const (
 // Config describes an exporter.
 type Config struct {
 	Self    index.Node
-	Network loop.Network
+	Network loop.Env
 	Catalog []loop.Addr
 	Store   objects.Store
 	// Secrets are for SecretPurpose, and Trusted names the sets that are in use, oldest first.

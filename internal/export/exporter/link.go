@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// catalogTimeout is the wait for a small reply, and bulkTimeout that for a feed or a page.
+	// catalogTimeout is the wait for a small reply, and bulkTimeout the silence allowed for a feed or a page.
 	catalogTimeout = time.Second
 	bulkTimeout    = 5 * time.Second
+	// watchPeriod is how often a call looks at its connection.
+	watchPeriod = 100 * time.Millisecond
 	// A node that has not answered is passed over for sourceBackoff, while its group has others.
 	sourceBackoff = 30 * time.Second
 	declinePause  = 100 * time.Millisecond
@@ -34,7 +36,7 @@ var (
 
 // A link makes calls of the messages that nodes exchange with the catalog and each other. It is safe for concurrent use.
 type link struct {
-	network loop.Network
+	network loop.Env
 
 	mu      sync.Mutex
 	members []loop.Addr
@@ -44,6 +46,8 @@ type link struct {
 	feeder int
 	// silentAt is when each source last left a request unanswered.
 	silentAt map[repair.Source]time.Time
+	// answered has, for each process, when the newest request for bulk data that it has answered was sent.
+	answered map[loop.Addr]time.Duration
 }
 
 type waiter struct {
@@ -52,8 +56,11 @@ type waiter struct {
 	reply   chan replication.Message
 }
 
-func newLink(network loop.Network, members []loop.Addr) *link {
-	return &link{network: network, members: members, waiting: map[*waiter]bool{}, feeder: rand.IntN(len(members)), silentAt: map[repair.Source]time.Time{}}
+func newLink(network loop.Env, members []loop.Addr) *link {
+	return &link{
+		network: network, members: members, waiting: map[*waiter]bool{}, feeder: rand.IntN(len(members)),
+		silentAt: map[repair.Source]time.Time{}, answered: map[loop.Addr]time.Duration{},
+	}
 }
 
 func (l *link) receive(m loop.Message) {
@@ -78,8 +85,8 @@ func (l *link) receive(m loop.Message) {
 	}
 }
 
-// call sends something, and returns the first message that matches.
-func (l *link) call(ctx context.Context, timeout time.Duration, role auth.Role, send func(), matches func(replication.Message) bool) (replication.Message, error) {
+// call sends something, and returns the first message that matches. bulkFrom is who is asked for a feed or a page, or "".
+func (l *link) call(ctx context.Context, timeout time.Duration, bulkFrom loop.Addr, role auth.Role, send func(), matches func(replication.Message) bool) (replication.Message, error) {
 	w := &waiter{role, matches, make(chan replication.Message, 1)}
 	l.mu.Lock()
 	l.waiting[w] = true
@@ -89,15 +96,27 @@ func (l *link) call(ctx context.Context, timeout time.Duration, role auth.Role, 
 		defer l.mu.Unlock()
 		delete(l.waiting, w)
 	}()
+	wait := loop.Wait{With: bulkFrom, Lane: loop.Bulk, Began: l.network.Now()}
 	send()
-	select {
-	case m := <-w.reply:
-		return m, nil
-	case <-time.After(timeout):
-		return nil, errSilent
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	for wait.Silence(l.network, l.noteAnswered(bulkFrom, 0)) < timeout {
+		select {
+		case m := <-w.reply:
+			l.noteAnswered(bulkFrom, wait.Began)
+			return m, nil
+		case <-time.After(watchPeriod):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
+	return nil, errSilent
+}
+
+// noteAnswered takes when an answered request was sent, and returns the latest such time.
+func (l *link) noteAnswered(by loop.Addr, sentAt time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.answered[by] = max(l.answered[by], sentAt)
+	return l.answered[by]
 }
 
 func (l *link) catalog() []loop.Addr {
@@ -108,7 +127,7 @@ func (l *link) catalog() []loop.Addr {
 
 // askCatalog asks every member. An exporter sends so little that it need not know the leader.
 func askCatalog[Reply replication.Message](ctx context.Context, l *link, request replication.Message, matches func(Reply) bool) (Reply, error) {
-	m, err := l.call(ctx, catalogTimeout, auth.Catalog, func() {
+	m, err := l.call(ctx, catalogTimeout, "", auth.Catalog, func() {
 		for _, member := range l.catalog() {
 			replication.Send(l.network, member, loop.Control, request)
 		}
@@ -155,7 +174,7 @@ func (l *link) fetch(ctx context.Context, request replication.Fetch) (replicatio
 		l.mu.Lock()
 		member := members[l.feeder%len(members)]
 		l.mu.Unlock()
-		m, _ := l.call(ctx, bulkTimeout, auth.Catalog, func() { replication.Send(l.network, member, loop.Bulk, request) }, func(m replication.Message) bool {
+		m, _ := l.call(ctx, bulkTimeout, member, auth.Catalog, func() { replication.Send(l.network, member, loop.Bulk, request) }, func(m replication.Message) bool {
 			feed, isFeed := m.(replication.Feed)
 			return isFeed && feed.Cluster == request.Cluster && feed.After == request.After.Position ||
 				m == replication.Message(replication.Trimmed{Cluster: request.Cluster, After: request.After.Position})
@@ -212,7 +231,7 @@ func askNodes[Page replication.Message](
 		}
 		for _, source := range l.likeliest(sources(shards)) {
 			id := rand.Uint64()
-			m, err := l.call(ctx, bulkTimeout, auth.Node, func() { ask(source, id) }, func(m replication.Message) bool {
+			m, err := l.call(ctx, bulkTimeout, repair.AddrOf(source), auth.Node, func() { ask(source, id) }, func(m replication.Message) bool {
 				page, isPage := m.(Page)
 				return isPage && idOf(page) == id || m == replication.Message(replication.Decline{ID: id})
 			})

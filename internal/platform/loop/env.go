@@ -23,6 +23,8 @@ const (
 	Control Lane = iota
 	// Bulk is for steps, slices and copies.
 	Bulk
+	// Pages is for requests whose replies can be large, and which must not wait behind steps.
+	Pages
 )
 
 // The first byte of a payload names the protocol that it belongs to.
@@ -63,6 +65,7 @@ type Queue string
 // let the order of a Go map reach a message, a timer or a job.
 type Env interface {
 	Network
+	Links
 	// Now reads a monotonic clock that starts anywhere. Any goroutine may call it.
 	Now() time.Duration
 	// Post runs f on the loop. Any goroutine may call it.

@@ -12,6 +12,8 @@ import (
 type Loop struct {
 	// Network must be set before Run.
 	Network
+	// Links must be set with it, unless it delivers at once.
+	Links
 
 	start  time.Duration
 	random *rand.Rand
@@ -30,6 +32,7 @@ func New() *Loop {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	l := &Loop{
+		Links:  InstantLinks{},
 		start:  uptime(),
 		random: rand.New(rand.NewChaCha8(seed)),
 		events: newFifo(),

@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -30,6 +31,11 @@ type link struct {
 	mesh  *Mesh
 	route route
 	wake  chan struct{} // signalled when the queue grows
+	// ctx ends with the mesh, or when the link is given up.
+	ctx context.Context
+	end context.CancelCauseFunc
+	// connected is nil without a connection.
+	connected atomic.Pointer[socket]
 
 	// Guarded by mesh.mu.
 	queue  [][]byte
@@ -90,30 +96,32 @@ func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
 	defer l.mesh.metrics.connections.Dec()
 	raw := conn.NetConn().(*socket)
 	raw.idle = idle
+	l.connected.Store(raw)
+	defer l.connected.Store(nil)
 	beat := newHeartbeatTimer()
 	defer beat.due.Stop()
 
-	ctx, fail := context.WithCancelCause(l.mesh.ctx)
+	ctx, fail := context.WithCancelCause(l.ctx)
 	// Closing conn itself would wait to say goodbye to a peer that may be gone.
 	context.AfterFunc(ctx, func() { raw.Close() })
 	var reader sync.WaitGroup
 	reader.Go(func() { fail(l.read(conn, beat)) })
 	fail(l.write(ctx, conn, beat))
 	reader.Wait()
-	if err := context.Cause(ctx); !errors.Is(err, errIdle) {
+	if err := context.Cause(ctx); !errors.Is(err, errIdle) && !errors.Is(err, errHungUp) {
 		return err
 	}
 	return nil
 }
 
 func (l *link) read(conn *tls.Conn, beat *heartbeatTimer) error {
-	m, peer := l.mesh, PeerRole(conn)
+	m, peer, raw := l.mesh, PeerRole(conn), conn.NetConn().(*socket)
 	for {
 		payload, err := readFrame(conn, beat.begin)
 		if err != nil {
 			return err
 		}
-		if len(payload) == 0 {
+		if raw.endFrame(); len(payload) == 0 {
 			continue
 		}
 		beat.arm()

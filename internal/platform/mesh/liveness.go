@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 // A connection proves that it works only when it is used, so an idle one costs no CPU.
@@ -16,10 +17,11 @@ import (
 const (
 	// heartbeat is longer than the time between a node's reports, which therefore need none.
 	heartbeat = 750 * time.Millisecond
-	silence   = 2 * time.Second
+	silence   = loop.StallLimit
 )
 
-var errIdle = errors.New("idle")
+// These end a connection that has not failed.
+var errIdle, errHungUp = errors.New("idle"), errors.New("hung up")
 
 // A heartbeatTimer says when an end that has got messages, and written nothing since, must send a heartbeat.
 // The reader calls begin, arm and end, and the writer disarm and fire.
@@ -75,6 +77,8 @@ type socket struct {
 	mu sync.Mutex
 	// The peer is awaited while messages are being written, and from then until it is heard.
 	sending, unheard bool
+	in               inflow
+	out              outflow
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -83,6 +87,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	s.watch()
+	s.in.beforeRead()
 	s.mu.Unlock()
 	n, err := s.Conn.Read(p)
 	s.mu.Lock()
@@ -91,6 +96,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		err = errIdle
 	}
 	s.unheard = false
+	s.in.afterRead(n)
 	return n, err
 }
 

@@ -43,7 +43,7 @@ const (
 	// maxQueued bounds the bytes that wait for one connection.
 	maxQueued = 2 * loop.MaxMessageSize
 	// maxHandshakes bounds the accepted connections that have proved nothing
-	// yet. It lets 1,000 nodes bring both lanes to a new leader at once.
+	// yet. It lets 1,000 nodes bring two lanes to a new leader at once.
 	maxHandshakes = 4096
 
 	// A sender writes so many small messages a second itself, which spares an idle process the waking of a
@@ -67,7 +67,7 @@ var parties = map[byte][]auth.Role{
 
 func isParty(role auth.Role, payload []byte) bool { return slices.Contains(parties[payload[0]], role) }
 
-// A Mesh is a process's loop.Network.
+// A Mesh is a process's loop.Network and loop.Links.
 type Mesh struct {
 	// ServeLookups, if set before Listen, is given each connection on which a node or a front asks for lookups, until that ends.
 	ServeLookups func(secure net.Conn, raw *sockets.Conn)
@@ -95,6 +95,15 @@ type Mesh struct {
 type route struct {
 	addr loop.Addr
 	lane loop.Lane
+}
+
+func isAccepted(addr loop.Addr) bool { return strings.HasPrefix(string(addr), acceptedPrefix) }
+
+func routeOf(addr loop.Addr, lane loop.Lane) route {
+	if isAccepted(addr) {
+		return route{addr: addr}
+	}
+	return route{addr, lane}
 }
 
 // New returns a mesh that gives each message to handle, on its connection's
@@ -139,22 +148,18 @@ func (m *Mesh) Send(to loop.Addr, lane loop.Lane, payload []byte) {
 		m.log.Error("dropped a message of an impossible size", "bytes", len(payload), "limit", loop.MaxMessageSize)
 		return
 	}
-	r, reply := route{to, lane}, strings.HasPrefix(string(to), acceptedPrefix)
-	if reply {
-		r = route{addr: to}
-	}
-	if l := m.enqueue(r, reply, payload); l != nil && !l.writeAtOnce() {
+	if l := m.enqueue(routeOf(to, lane), payload); l != nil && !l.writeAtOnce() {
 		l.wakeWriter()
 	}
 }
 
 // enqueue returns the link that has taken a message, or nil.
-func (m *Mesh) enqueue(r route, reply bool, payload []byte) *link {
+func (m *Mesh) enqueue(r route, payload []byte) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.links[r]
 	if l == nil {
-		if reply || m.ctx.Err() != nil {
+		if isAccepted(r.addr) || m.ctx.Err() != nil {
 			m.metrics.unreachable.Inc()
 			return nil
 		}
@@ -168,6 +173,7 @@ func (m *Mesh) enqueue(r route, reply bool, payload []byte) *link {
 // addLink needs mu.
 func (m *Mesh) addLink(r route) *link {
 	l := &link{mesh: m, route: r, wake: make(chan struct{}, 1)}
+	l.ctx, l.end = context.WithCancelCause(m.ctx)
 	m.links[r] = l
 	return l
 }
@@ -179,7 +185,9 @@ func (m *Mesh) retire(l *link) bool {
 	if len(l.queue) > 0 {
 		return false
 	}
-	delete(m.links, l.route)
+	if l.end(nil); m.links[l.route] == l { // After HangUp, the route may have another.
+		delete(m.links, l.route)
+	}
 	return true
 }
 
@@ -198,7 +206,7 @@ func (m *Mesh) dial(l *link) {
 			backoff = minBackoff
 		}
 		select {
-		case <-m.ctx.Done():
+		case <-l.ctx.Done():
 			return
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		}

@@ -50,7 +50,7 @@ func newEndpoint(role auth.Role, credentials string, catalog []string, log *slog
 	}
 	e := &Endpoint{Loop: loop.New(), Log: log, Catalog: members, Credential: credential, running: make(chan struct{})}
 	e.mesh = mesh.New(credential, e.dispatch, log, reg)
-	e.Loop.Network = e.mesh
+	e.Loop.Network, e.Loop.Links = e.mesh, e.mesh
 	return e, nil
 }
 

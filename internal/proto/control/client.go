@@ -25,7 +25,7 @@ const (
 	MaxAnnouncesSize = 128 << 10
 	// MaxAwait is how long the leader holds an AwaitPublication.
 	MaxAwait = 200 * time.Millisecond
-	// CallTimeout is how long a client waits for a reply. It covers MaxHold and an election.
+	// CallTimeout is how long a client waits without a sign of a reply. It covers MaxHold and an election.
 	CallTimeout = MaxHold + 3*time.Second
 
 	clientTick = 100 * time.Millisecond
@@ -34,7 +34,7 @@ const (
 	searchAfter = 600 * time.Millisecond
 	// learnEvery is how often a client in use asks its leader who the members are.
 	learnEvery = 500 * time.Millisecond
-	// resendAfter is when a request that is safe to repeat counts as lost.
+	// resendAfter is the silence after which a request that is safe to repeat counts as lost.
 	resendAfter = time.Second
 	// probeTimeout is how long a member has to answer a probe.
 	probeTimeout = 2 * time.Second
@@ -56,6 +56,7 @@ type Client struct {
 	// garbled is why the last message could not be read, or nil. Calls that fail meanwhile name it.
 	garbled error
 	detour  detour
+	traffic map[connection]*traffic
 	// These are nil unless StampCommands was called.
 	beforeCommand func()
 	stamp         *Stamp
@@ -64,11 +65,10 @@ type Client struct {
 type call struct {
 	Frame
 	// to is the member that it is for, or empty for the leader.
-	to       loop.Addr
-	done     func(body []byte, err error)
-	deadline time.Duration
-	sent     bool
-	sentAt   time.Duration
+	to   loop.Addr
+	done func(body []byte, err error)
+	sent bool
+	timing
 }
 
 // repeatable reports whether a request may be sent again when its fate is unknown.
@@ -76,7 +76,7 @@ func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administ
 
 // NewClient returns a client that knows some or all of the catalog's members.
 func NewClient(env loop.Env, members []loop.Addr) *Client {
-	c := &Client{env: env, given: slices.Clone(members), members: slices.Clone(members)}
+	c := &Client{env: env, given: slices.Clone(members), members: slices.Clone(members), traffic: map[connection]*traffic{}}
 	c.detour.passedAt = map[loop.Addr]time.Duration{}
 	env.Post(func() {
 		// A reply meant for an earlier incarnation of this process must match no call.
@@ -195,7 +195,7 @@ func (c *Client) start(pending *call, timeout time.Duration) {
 			c.heardAt = now
 		}
 		c.lastID, c.calledAt = c.lastID+1, now
-		pending.ID, pending.deadline = c.lastID, now+timeout
+		pending.ID, pending.timeout, pending.whole.Began = c.lastID, timeout, now
 		c.calls = append(c.calls, pending)
 		if c.leader != "" || pending.to != "" {
 			c.send(pending)
@@ -206,8 +206,10 @@ func (c *Client) start(pending *call, timeout time.Duration) {
 }
 
 func (c *Client) send(pending *call) {
-	pending.sent, pending.sentAt = true, c.env.Now()
-	c.env.Send(cmp.Or(pending.to, c.leader), pending.Lane(), pending.Payload())
+	to := cmp.Or(pending.to, c.leader)
+	pending.sent = true
+	pending.noteSent(to, pending.Lane(), c.env.Now())
+	c.env.Send(to, pending.Lane(), pending.Payload())
 	if !pending.repeatable() {
 		pending.Body = nil
 	}
@@ -221,10 +223,11 @@ func (c *Client) ping(members ...loop.Addr) {
 
 func (c *Client) tick() {
 	now := c.env.Now()
+	c.timeCalls()
 	c.watchSteps()
-	c.failWhere(func(pending *call) bool { return now >= pending.deadline })
+	c.failWhere(func(pending *call) bool { return pending.expired })
 	for _, pending := range c.calls {
-		if pending.to != "" && now-pending.sentAt >= resendAfter {
+		if pending.to != "" && pending.lost() {
 			c.send(pending)
 		}
 	}
@@ -240,7 +243,7 @@ func (c *Client) tick() {
 		c.ping(c.leader)
 	default:
 		for _, pending := range c.calls {
-			if pending.repeatable() && now-pending.sentAt >= resendAfter {
+			if pending.repeatable() && pending.lost() {
 				c.send(pending)
 			}
 		}
@@ -266,8 +269,15 @@ func (c *Client) follow(leader loop.Addr) {
 		return
 	}
 	for _, pending := range c.calls {
-		c.send(pending)
+		if pending.to == "" {
+			c.redirect(pending)
+		}
 	}
+}
+
+// find returns the place of a call, or -1.
+func (c *Client) find(id uint64) int {
+	return slices.IndexFunc(c.calls, func(pending *call) bool { return pending.ID == id })
 }
 
 // learn takes the members from the leader's reply to a ping.
@@ -295,6 +305,9 @@ func (c *Client) Receive(m loop.Message) {
 		if hint := loop.Addr(reply.Body); hint != "" && !slices.Contains(c.members, hint) {
 			c.members = append(c.members, hint)
 		}
+		if i := c.find(reply.ID); i >= 0 && c.calls[i].Lane() == loop.Pages { // A follower of release 7273c2bc passes on a query only from a connection that pings.
+			c.env.Send(m.From, loop.Pages, Frame{Kind: Ping}.Payload())
+		}
 		if m.From == c.leader {
 			c.follow("")
 		}
@@ -312,8 +325,11 @@ func (c *Client) Receive(m loop.Message) {
 	if reply.ID == bulkPingID {
 		c.detour.passedAt[m.From] = c.env.Now()
 	}
-	if i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.ID == reply.ID }); i >= 0 {
+	if reply.Kind == Underway {
+		c.onUnderway(m.From, reply.Body)
+	} else if i := c.find(reply.ID); i >= 0 {
 		pending := c.calls[i]
+		c.noteAnswered(pending, m.From)
 		c.calls = slices.Delete(c.calls, i, i+1)
 		if pending.Kind == Commit {
 			c.detour.passedAt[m.From] = c.env.Now()

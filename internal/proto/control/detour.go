@@ -45,10 +45,12 @@ func (c *Client) avoids(member loop.Addr) bool {
 func (c *Client) watchSteps() {
 	d, now := &c.detour, c.env.Now()
 	passedAt := d.passedAt[c.leader]
-	i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.Kind == Commit && pending.sent && pending.sentAt > passedAt })
-	overdue := i >= 0 && now-c.calls[i].sentAt >= resendAfter
+	i := slices.IndexFunc(c.calls, func(pending *call) bool {
+		return pending.Kind == Commit && pending.sent && pending.try.Began > passedAt
+	})
+	overdue := i >= 0 && c.calls[i].silence >= resendAfter
 	// A leader that answers no small ping either is down or cut off, which is no fault of this link.
-	if overdue && now >= c.calls[i].deadline && now-c.calls[i].sentAt >= MaxHold && now-c.heardAt < searchAfter {
+	if overdue && c.calls[i].expired && c.calls[i].silence >= MaxHold && now-c.heardAt < searchAfter {
 		d.failedAt = now
 	} else if passedAt >= d.failedAt {
 		d.failedAt = 0

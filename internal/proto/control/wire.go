@@ -37,7 +37,20 @@ const (
 	Outdated
 	// CatchingUp stands for ErrCatchingUp.
 	CatchingUp
+	// Underway ends no request. It says that a step is in the log, which is crossing a narrow link.
+	Underway
 )
+
+// underwayID is that of no call, so a client that does not know Underway ignores it.
+const underwayID = bulkPingID + 1
+
+// ReplyFrame returns the frame that answers the request with an ID.
+func ReplyFrame(kind Kind, id uint64, body []byte) Frame {
+	if kind == Underway {
+		return Frame{kind, underwayID, codec.AppendUint(nil, id)}
+	}
+	return Frame{kind, id, body}
+}
 
 // A Frame is a request or the reply with the same ID.
 type Frame struct {
@@ -46,12 +59,16 @@ type Frame struct {
 	Body []byte
 }
 
-// Lane returns the one that f travels on.
+// Lane returns the one that a request and its reply travel on.
 func (f Frame) Lane() loop.Lane {
-	if f.Kind == Commit || f.Kind == BulkPing {
+	switch f.Kind {
+	case Commit, BulkPing:
 		return loop.Bulk
+	case Query, LocalQuery, Backup:
+		return loop.Pages
+	default:
+		return loop.Control
 	}
-	return loop.Control
 }
 
 // Payload encodes f.

@@ -36,6 +36,8 @@ type World struct {
 	narrow    map[link]bool
 	delays    map[link]time.Duration
 	arrivals  map[route]time.Duration
+	rated     map[link]*Link
+	flows     map[route]*flow
 	trace     hash.Hash64 // of every message so far, with its time and route
 }
 
@@ -65,7 +67,7 @@ func New(seed uint64) *World {
 	return &World{
 		seed: seed, Rand: rand.New(rand.NewPCG(seed, 0)), Weather: Calm, trace: fnv.New64a(),
 		processes: map[loop.Addr]*Process{}, cut: map[link]int{}, narrow: map[link]bool{},
-		delays: map[link]time.Duration{}, arrivals: map[route]time.Duration{},
+		delays: map[link]time.Duration{}, arrivals: map[route]time.Duration{}, rated: map[link]*Link{}, flows: map[route]*flow{},
 	}
 }
 
@@ -171,13 +173,17 @@ func (w *World) send(from *Process, to loop.Addr, lane loop.Lane, payload []byte
 	if target == nil || w.cut[r.link] > 0 || lane == loop.Bulk && w.narrow[r.link] || len(payload) > loop.MaxMessageSize || w.Chance(w.Weather.Loss) {
 		return
 	}
+	message := loop.Message{From: from.Addr, Role: from.Role, Payload: slices.Clone(payload)}
+	w.cross(from, r, len(payload), func() { w.deliver(r, target, message) })
+}
+
+func (w *World) deliver(r route, target *Process, message loop.Message) {
 	at := max(w.arrivals[r], w.now+w.delays[r.link]+w.Upto(w.Weather.Delay))
 	if w.Chance(w.Weather.Straggle) {
 		at += w.Upto(w.Weather.StraggleDelay)
 	} else {
 		w.arrivals[r] = at
 	}
-	message := loop.Message{From: from.Addr, Role: from.Role, Payload: slices.Clone(payload)}
 	w.After(at-w.now, func() {
 		if l := target.incarnation; l != nil {
 			l.run(func() { l.program.Receive(message) })

@@ -248,9 +248,12 @@ func (c *Catalog) SendToAll(m replication.Message) {
 	}
 }
 
-// SendToFeeder sends a fetch to the member that feeds this node the log.
+// Feeder returns the member that feeds this node the log.
+func (c *Catalog) Feeder() loop.Addr { return c.members[c.feeder%len(c.members)] }
+
+// SendToFeeder sends it a fetch.
 func (c *Catalog) SendToFeeder(m replication.Fetch) {
-	replication.Send(c.env, c.members[c.feeder%len(c.members)], loop.Bulk, m)
+	replication.Send(c.env, c.Feeder(), loop.Bulk, m)
 }
 
 // NextFeeder turns to another member for the log.

@@ -15,11 +15,6 @@ import (
 )
 
 const (
-	// A fetch that gets no reply goes to the next member, after a wait that
-	// doubles between these bounds, since the reply may only be large. The wait starts at twice
-	// what the last fetch took, or members that are busy would each be asked for every slice.
-	minFetchTimeout = 400 * time.Millisecond
-	maxFetchTimeout = 4 * time.Second
 	// writeRetry is the wait after a write to the write-ahead log has failed.
 	writeRetry = 500 * time.Millisecond
 
@@ -48,11 +43,9 @@ type Follower struct {
 
 	appending  bool
 	writeTimes writeTimes
-	// refetchAt is when the next fetch may be sent. unanswered counts those sent since the last reply.
-	refetchAt  time.Duration
-	unanswered int
-	// fetchedAt is when the first of those was sent, and fetchTook is how long the last reply took from then.
-	fetchedAt, fetchTook time.Duration
+	fetches    fetches
+	// retryAt is when the next fetch may be sent, after a write has failed.
+	retryAt time.Duration
 	// trimmed is set from when a member could not feed the node until one does.
 	trimmed bool
 	// mismatch is set while the last member asked has had other outcomes than this node was fed.
@@ -63,7 +56,9 @@ type Follower struct {
 }
 
 // NewFollower returns a Follower, which does nothing until it is called.
-func NewFollower(log *Log, cfg Config) *Follower { return &Follower{Log: log, cfg: cfg} }
+func NewFollower(log *Log, cfg Config) *Follower {
+	return &Follower{Log: log, cfg: cfg, fetches: fetches{env: cfg.Env, catalog: cfg.Catalog}}
+}
 
 // Trimmed reports whether a member has said that its log no longer reaches the node, and none has fed it since.
 func (f *Follower) Trimmed() bool { return f.trimmed }
@@ -78,33 +73,31 @@ func (f *Follower) WriteTime() time.Duration { return f.writeTimes.median(f.cfg.
 func (f *Follower) FetchDue() bool {
 	target, _ := f.cfg.Catalog.Target()
 	backlog := len(f.pending) >= maxUnstored && f.pending[maxUnstored-1].Through.Position <= f.cfg.Catalog.Published()
-	return f.durable.Position < target && !f.appending && f.cfg.Env.Now() >= f.refetchAt && !backlog
+	return f.durable.Position < target && !f.appending && f.cfg.Env.Now() >= f.retryAt && !backlog && !f.fetches.awaited()
 }
 
 // Fetch asks a member for the log up to the target.
 func (f *Follower) Fetch() {
-	catalog, now := f.cfg.Catalog, f.cfg.Env.Now()
-	if f.unanswered > 0 {
-		catalog.NextFeeder()
-	} else {
-		f.fetchedAt = now
-	}
-	f.refetchAt = now + min(max(minFetchTimeout, 2*f.fetchTook)<<min(f.unanswered/catalog.Size(), 8), maxFetchTimeout)
-	f.unanswered++
+	catalog := f.cfg.Catalog
+	f.fetches.begin()
 	fetch := replication.Fetch{Cluster: catalog.Cluster(), After: f.durable, Slots: f.Slots()}
 	fetch.Until, fetch.UntilDigest = catalog.Target()
 	catalog.SendToFeeder(fetch)
 }
 
-// FetchFrom makes a fetch due, from a member that has said that it can feed the node.
+// FetchFrom makes a fetch due, from a member that has said that it can feed the node, unless a feed is arriving.
 func (f *Follower) FetchFrom(member loop.Addr) {
-	if f.cfg.Catalog.UseFeeder(member) {
-		f.unanswered, f.refetchAt = 0, 0
+	if !f.fetches.arriving() && f.cfg.Catalog.UseFeeder(member) {
+		f.fetches.forget()
+		f.retryAt = 0
 	}
 }
 
 // StartAt has an empty log begin at the position of a copy.
-func (f *Follower) StartAt(at replication.Mark) { f.durable, f.refetchAt, f.trimmed = at, 0, false }
+func (f *Follower) StartAt(at replication.Mark) {
+	f.durable, f.retryAt, f.trimmed = at, 0, false
+	f.fetches.forget()
+}
 
 // OnTrimmed takes a member's word that it cannot feed the node.
 func (f *Follower) OnTrimmed(m replication.Trimmed) {
@@ -128,13 +121,12 @@ func (f *Follower) OnFeed(feed replication.Feed, omitted index.Spans) {
 	}
 	env, name := f.cfg.Env, f.stored.Name
 	began := env.Now()
-	f.appending, f.unanswered, f.trimmed, f.refetchAt, f.mismatch = true, 0, false, 0, nil
-	f.fetchTook = min(began-f.fetchedAt, maxFetchTimeout)
+	f.appending, f.trimmed, f.retryAt, f.mismatch = true, false, 0, nil
 	size := 0
 	for i := range feed.Changes {
 		size += feed.Changes[i].Size()
 	}
-	f.cfg.Catalog.NoteFetch(f.fetchTook, size)
+	f.fetches.answered(size)
 	var at wal.Location
 	var kept slice
 	f.cfg.Job(func(view store.View) (err error) {
@@ -151,7 +143,7 @@ func (f *Follower) OnFeed(feed replication.Feed, omitted index.Spans) {
 		return err
 	}, func(err error) {
 		if err != nil {
-			f.appending, f.refetchAt = false, env.Now()+writeRetry
+			f.appending, f.retryAt = false, env.Now()+writeRetry
 			return
 		}
 		f.writeTimes.add(began, env.Now())

@@ -96,7 +96,7 @@ func (c *entriesCopy) advance(cluster replication.ClusterID, sources func(index.
 				l.source = i
 			}
 		}
-		if t := l.transfer; t != nil && t.pagesSize < maxTransferMemory && now >= l.askAt {
+		if t := l.transfer; t != nil && t.pagesSize < maxTransferMemory && c.pager.due(&l.pageStream) {
 			from := []Source{c.archive}
 			if !t.archived {
 				from = sources(t.span)

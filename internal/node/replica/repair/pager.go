@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// pageTimeout is how long a source has to give a page before the next source is tried.
+	// pageTimeout is how long a source may be silent before the next source is tried.
 	pageTimeout = 3 * time.Second
 	// Each page that comes after that makes the wait longer, by up to maxExtraWait. A source that is dead sends none.
 	maxExtraWait = 30 * time.Second
@@ -22,9 +22,11 @@ const (
 
 // A pageStream is the state of asking for one page after another.
 type pageStream struct {
-	// request is the ID of the page awaited, or 0. askAt is when to ask again.
+	// request is the ID of the page awaited, or 0. askAt is when to ask again, unless bytes move.
 	request uint64
 	askAt   time.Duration
+	// wait names no address unless a node owes the page.
+	wait loop.Wait
 	// source is a place in the list of sources. A lane whose usual source failed stays with another until fallbackUntil.
 	source        int
 	fallbackUntil time.Duration
@@ -40,9 +42,14 @@ type pager struct {
 	extraWait time.Duration
 	// receivedAt is when the last page came.
 	receivedAt time.Duration
+	// answered has, for each node, when the newest request that it has answered was sent.
+	answered map[loop.Addr]time.Duration
 }
 
-func (p *pager) due(s *pageStream) bool { return p.env.Now() >= s.askAt }
+func (p *pager) due(s *pageStream) bool {
+	awaited := s.request != 0 && s.wait.With != "" && s.wait.Silence(p.env, p.answered[s.wait.With]) < pageTimeout+p.extraWait
+	return !awaited && p.env.Now() >= s.askAt
+}
 
 func (p *pager) askRecords(s *pageStream, sources []Source, m replication.RecordsRequest) {
 	if source := p.next(s, sources); source != nil {
@@ -65,15 +72,18 @@ func (p *pager) next(s *pageStream, sources []Source) Source {
 		s.source, s.fallbackUntil = s.source+1, now+sourceBackoff
 	}
 	s.request, s.askAt = p.env.Rand().Uint64()|1, now+pageTimeout+p.extraWait
-	if len(sources) == 0 {
+	if s.wait = (loop.Wait{Lane: loop.Bulk, Began: now}); len(sources) == 0 {
 		return nil
 	}
-	return sources[s.source%len(sources)]
+	source := sources[s.source%len(sources)]
+	s.wait.With = AddrOf(source)
+	return source
 }
 
 // received notes that a page has arrived, and paces the next.
 func (p *pager) received(s *pageStream, size int) {
 	p.copied.Add(float64(size))
+	p.endWait(s)
 	now := p.env.Now()
 	wait := p.pacer.PageWait(now)
 	s.request, s.askAt, p.receivedAt = 0, now+wait, now
@@ -83,10 +93,18 @@ func (p *pager) received(s *pageStream, size int) {
 	}
 }
 
-func (p *pager) declined(s *pageStream) { s.askAt = p.env.Now() + declinePause }
+func (p *pager) declined(s *pageStream) {
+	p.endWait(s)
+	s.askAt = p.env.Now() + declinePause
+}
+
+func (p *pager) endWait(s *pageStream) {
+	p.answered[s.wait.With] = max(p.answered[s.wait.With], s.wait.Began)
+	s.wait = loop.Wait{}
+}
 
 // cameLate takes a page that is no longer awaited, and returns how much longer others now have.
-// On a slow link, they would all be asked for again as well, for ever.
+// From a slow disk or archive, they would all be asked for again as well, for ever.
 func (p *pager) cameLate() (more time.Duration) {
 	more = min(pageTimeout, maxExtraWait-p.extraWait)
 	p.extraWait += more

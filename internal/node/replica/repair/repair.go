@@ -93,7 +93,7 @@ type Repairer struct {
 
 // New returns a Repairer, which does nothing until it is called.
 func New(cfg Config) *Repairer {
-	p := &pager{env: cfg.Env, pacer: cfg.Pacer, copied: cfg.Copied, wake: cfg.Wake, receivedAt: cfg.Env.Now()}
+	p := &pager{env: cfg.Env, pacer: cfg.Pacer, copied: cfg.Copied, wake: cfg.Wake, receivedAt: cfg.Env.Now(), answered: map[loop.Addr]time.Duration{}}
 	return &Repairer{cfg: cfg, pager: p, keptSince: cfg.Env.Now(), entries: entriesCopy{pager: p, stored: cfg.Stored, importer: cfg.Import, archive: cfg.Archive}}
 }
 

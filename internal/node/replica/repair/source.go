@@ -93,6 +93,12 @@ type peer struct {
 	addr    loop.Addr
 }
 
+// AddrOf returns the address of a source that is a node, or "". Its pages come on loop.Bulk.
+func AddrOf(s Source) loop.Addr {
+	p, _ := s.(peer)
+	return p.addr
+}
+
 func (p peer) AskRecords(m replication.RecordsRequest) {
 	replication.Send(p.network, p.addr, loop.Bulk, m)
 }

@@ -17,6 +17,7 @@ var Log = slog.New(slog.DiscardHandler)
 
 // An Env runs everything on the goroutine that calls Run.
 type Env struct {
+	loop.InstantLinks
 	t      testing.TB
 	now    time.Duration
 	random *rand.Rand
