@@ -102,6 +102,8 @@ type shape struct {
 	// Archived gives it an archive, which keeps so much History.
 	Archived bool
 	History  time.Duration
+	// Grown allows grow. Such a cluster has no holders, since they ask for everything.
+	Grown bool
 	// Outlast is what members are started with, or 0.
 	Outlast time.Duration
 }
@@ -149,7 +151,9 @@ func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 		}
 	})
 	c.keepReadingSlowly()
-	c.holders = c.startHolders()
+	if !s.Grown {
+		c.holders = c.startHolders()
+	}
 	return c
 }
 

@@ -37,6 +37,8 @@ type history struct {
 	states  []state
 
 	transitions transitions
+	// While unread is set, steps change only what no reader asks for, and are left out.
+	unread bool
 }
 
 // A state is the whole index from one position until the next state's.
@@ -98,7 +100,7 @@ func (h *history) Apply(t table.Writer, sealing control.Sealing, at index.Positi
 		return outcome
 	}
 	h.newest, h.changes[at] = at, encoded
-	if !change.Empty() {
+	if !change.Empty() && !h.unread {
 		h.extend(sealing.Format, at, change)
 	}
 	return outcome
