@@ -68,7 +68,7 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		}
 		c.replyJSON(from, probe)
 	case request.Kind == control.BulkPing:
-		c.reply(from, control.Done, nil)
+		c.reply(from, control.Done, request.Body)
 	case request.Kind == control.LocalQuery:
 		if c.admitQuery(from) {
 			c.runQuery(from, request.Body)

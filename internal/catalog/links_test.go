@@ -183,3 +183,26 @@ func TestTheLeadMovesOnlyOnceAmongLinksThatAllCrawl(t *testing.T) {
 		t.Errorf("%d steps were committed", committed)
 	}
 }
+
+// The catalog then leaves it out of the roster, and status names it.
+func TestAWorkerSaysSoIfNoLargeReplyReachesIt(t *testing.T) {
+	for _, deaf := range []bool{false, true} {
+		s := newStage(t)
+		client := s.startClient("worker", auth.Ingest, s.members...)
+		stuck := func() bool {
+			roster, err := outcomeOf(s, func(done func(control.Roster, error)) { client.Join(control.Joining{}, done) })
+			return err != nil || roster.StepsLost
+		}
+		if deaf {
+			s.w.LoseBulk(s.members, []*world.Process{client.process})
+		}
+		s.holdUpQueries(control.CallTimeout + 3*time.Second)
+		if _, err := outcomeOf(s, func(done func(control.Answer, error)) { client.Query([]byte("q"), done) }); err == nil || stuck() != deaf {
+			t.Fatalf("the query gave %v, and the worker does not say that its being deaf is %v", err, deaf)
+		}
+		s.w.MendBulk()
+		if s.w.Run(2 * time.Second); stuck() {
+			t.Error("it is still stuck")
+		}
+	}
+}

@@ -92,7 +92,7 @@ type Joining struct {
 	DiskHangs bool `json:",omitempty"`
 	// NotesFail is set while it cannot store its notes for another reason.
 	NotesFail bool `json:",omitempty"`
-	// StepsLost is set by the Client while large messages reach no member.
+	// StepsLost is set by the Client while large messages pass to and from no member.
 	StepsLost bool `json:",omitempty"`
 	// Memo is the last Roster's Memo that it has stored.
 	Memo Memo `json:",omitzero"`

@@ -79,7 +79,7 @@ func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administ
 // NewClient returns a client that knows some or all of the catalog's members.
 func NewClient(env loop.Env, members []loop.Addr) *Client {
 	c := &Client{env: env, given: slices.Clone(members), members: slices.Clone(members), traffic: map[connection]*traffic{}}
-	c.detour.passedAt = map[loop.Addr]time.Duration{}
+	c.detour.passedAt, c.detour.echoedAt = map[loop.Addr]time.Duration{}, map[loop.Addr]time.Duration{}
 	env.Post(func() {
 		// A reply meant for an earlier incarnation of this process must match no call.
 		c.lastID = env.Rand().Uint64() >> 8
@@ -209,7 +209,7 @@ func (c *Client) ping(members ...loop.Addr) {
 func (c *Client) tick() {
 	now := c.env.Now()
 	c.timeCalls()
-	c.watchSteps()
+	c.watchLargeMessages()
 	c.failWhere(func(pending *call) bool { return pending.expired })
 	for _, pending := range c.calls {
 		if pending.to != "" && pending.lost() {
@@ -308,7 +308,7 @@ func (c *Client) Receive(m loop.Message) {
 		}
 	}
 	if reply.ID == bulkPingID {
-		c.detour.passedAt[m.From] = c.env.Now()
+		c.detour.notePassed(m.From, BulkPing, c.env.Now())
 	}
 	if reply.Kind == Underway {
 		c.onUnderway(m.From, reply.Body)
@@ -317,7 +317,7 @@ func (c *Client) Receive(m loop.Message) {
 		c.noteAnswered(pending, m.From)
 		c.calls = slices.Delete(c.calls, i, i+1)
 		if pending.Kind == Commit {
-			c.detour.passedAt[m.From] = c.env.Now()
+			c.detour.notePassed(m.From, Commit, c.env.Now())
 		}
 		pending.done(reply.Body, reply.failure())
 	}

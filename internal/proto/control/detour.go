@@ -8,8 +8,8 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-// A link that drops large packets passes pings, and no step. So while a step has no reply, the client sends large pings to
-// every member. If it times out and the leader has answered none, the client goes through a member that has.
+// A link that drops large packets passes pings, and no step or long reply. So while a step or query has no reply, the client sends
+// large pings to every member, which sends them back. If it times out and the leader has answered none, the client goes through a member that has.
 const (
 	// bulkPingID is that of no call.
 	bulkPingID = 1 << 63
@@ -24,12 +24,16 @@ const (
 type detour struct {
 	// passedAt is when each member last answered a large ping or a step.
 	passedAt map[loop.Addr]time.Duration
+	// echoedAt counts only the pings, since the reply to a step is small.
+	echoedAt map[loop.Addr]time.Duration
 	pingedAt time.Duration
-	// failedAt is when a step was lost, until a large message passes to the member that calls go to. Otherwise it is 0.
+	// failedAt is when a call was lost, until a large message passes to the member that calls go to. Otherwise it is 0.
 	failedAt time.Duration
+	// deaf is set meanwhile if that was a query. Only a ping then shows that they pass.
+	deaf bool
 	// Until choosingUntil, calls go only to a member that large messages pass to.
 	choosingUntil time.Duration
-	// stuck is set while steps are lost and there is no such member.
+	// stuck is set while calls are lost and there is no such member.
 	stuck atomic.Bool
 }
 
@@ -42,8 +46,33 @@ func (c *Client) avoids(member loop.Addr) bool {
 	return c.env.Now() < c.detour.choosingUntil && !c.passes(member)
 }
 
-func (c *Client) watchSteps() {
+// notePassed takes a member's reply to a step or a large ping.
+func (d *detour) notePassed(member loop.Addr, kind Kind, now time.Duration) {
+	if kind == BulkPing {
+		d.echoedAt[member] = now
+	}
+	if kind == BulkPing || !d.deaf {
+		d.passedAt[member] = now
+	}
+}
+
+// watchQueries reports whether a query to the leader is overdue. One that times out is lost only if no large ping has come back meanwhile, since the leader may be slow.
+func (c *Client) watchQueries() (overdue bool) {
 	d, now := &c.detour, c.env.Now()
+	for _, pending := range c.calls {
+		if pending.Kind != Query || pending.repeats == 0 || pending.try.With != c.leader || d.echoedAt[c.leader] > pending.directedAt {
+			continue
+		}
+		if overdue = true; pending.expired && now-pending.directedAt >= MaxHold && now-c.heardAt < searchAfter {
+			d.failedAt, d.deaf = now, true
+			delete(d.passedAt, c.leader)
+		}
+	}
+	return overdue
+}
+
+func (c *Client) watchLargeMessages() {
+	d, now, queryOverdue := &c.detour, c.env.Now(), c.watchQueries()
 	passedAt := d.passedAt[c.leader]
 	i := slices.IndexFunc(c.calls, func(pending *call) bool {
 		return pending.Kind == Commit && pending.sent && pending.try.Began > passedAt
@@ -53,9 +82,9 @@ func (c *Client) watchSteps() {
 	if overdue && c.calls[i].expired && c.calls[i].silence >= MaxHold && now-c.heardAt < searchAfter {
 		d.failedAt = now
 	} else if passedAt >= d.failedAt {
-		d.failedAt = 0
+		d.failedAt, d.deaf = 0, false
 	}
-	if (overdue || d.failedAt != 0) && now-d.pingedAt >= resendAfter {
+	if (overdue || queryOverdue || d.failedAt != 0) && now-d.pingedAt >= resendAfter {
 		d.pingedAt = now
 		ping := Frame{Kind: BulkPing, ID: bulkPingID, Body: make([]byte, bulkPingSize)}
 		for _, member := range c.members {

@@ -12,9 +12,10 @@ import (
 // A timing says when one call is sent again, and when it fails.
 type timing struct {
 	timeout time.Duration
-	// whole began with the call, and try when it was last sent. repeats counts the tries to one member after the first.
+	// whole began with the call, and try when it was last sent. repeats counts the tries to that member since the first, at directedAt.
 	whole, try loop.Wait
 	repeats    int
+	directedAt time.Duration
 	// These are from the last tick.
 	expired bool
 	silence time.Duration
@@ -22,7 +23,7 @@ type timing struct {
 
 func (t *timing) noteSent(to loop.Addr, lane loop.Lane, now time.Duration) {
 	if t.repeats++; to != t.try.With {
-		t.repeats = 0
+		t.repeats, t.directedAt = 0, now
 	}
 	t.whole.With, t.whole.Lane = to, lane
 	t.try, t.silence = loop.Wait{With: to, Lane: lane, Began: now}, 0
@@ -88,7 +89,8 @@ func (c *Client) noteAnswered(pending *call, by loop.Addr) {
 func (c *Client) onUnderway(from loop.Addr, body []byte) {
 	if i := c.find(codec.NewReader(body).Uint64()); i >= 0 {
 		now, pending := c.env.Now(), c.calls[i]
-		pending.whole.Began, pending.try.Began, c.detour.passedAt[from] = now, now, now
+		pending.whole.Began, pending.try.Began = now, now
+		c.detour.notePassed(from, Commit, now)
 	}
 }
 
@@ -100,5 +102,6 @@ func (c *Client) redirect(pending *call) {
 		}
 		c.env.HangUp(last.With, last.Lane)
 	}
+	pending.try.With = "" // Its tries start again, even with the same member.
 	c.send(pending)
 }

@@ -21,7 +21,7 @@ const (
 	RollCall
 	AwaitPublication
 	AskTicket
-	// Any member answers ProbeMember, LocalQuery and BulkPing, which is padding that takes the way of steps.
+	// Any member answers ProbeMember, LocalQuery and BulkPing, which is padding that takes the way of steps, and comes back.
 	ProbeMember
 	LocalQuery
 	BulkPing
