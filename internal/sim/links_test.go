@@ -18,6 +18,8 @@ import (
 type transfer struct {
 	// retention is how much log is kept. If that is little, only a copy helps.
 	retention int64
+	// narrow is the bits a second at which one feed, page or chunk outlasts the first timeout. The data is small, so that is too.
+	narrow int
 	// prepare returns the processes that will receive it. begin starts it, and returns a test of whether it has ended.
 	prepare func(c *cluster) []*world.Process
 	begin   func(c *cluster, receivers []*world.Process) (ended func() bool)
@@ -59,8 +61,16 @@ func (c *cluster) grow() {
 	c.publishChanges()
 }
 
-func emptied(c *cluster, p *world.Process) []*world.Process {
+// outgrowLog is grow, after which members cannot feed an empty node, even from memory.
+func (c *cluster) outgrowLog() {
 	c.grow()
+	crash(c.members...)
+	start(c.members...)
+	c.publishChanges()
+	c.w.Run(2 * time.Second)
+}
+
+func emptied(c *cluster, p *world.Process) []*world.Process {
 	crash(p)
 	p.Disk.Restore(world.Image{})
 	c.copies.lose(p)
@@ -73,7 +83,7 @@ func restart(c *cluster, receivers []*world.Process) func() bool {
 }
 
 var transfers = map[string]transfer{
-	"feeds": {64 << 20, func(c *cluster) (zone []*world.Process) {
+	"feeds": {64 << 20, 400_000, func(c *cluster) (zone []*world.Process) {
 		for _, g := range c.status.Map.Groups {
 			zone = append(zone, c.nodes[slices.IndexFunc(c.nodes, func(p *world.Process) bool { return string(p.Addr) == g.Nodes[0].Mesh })])
 		}
@@ -81,12 +91,16 @@ var transfers = map[string]transfer{
 		c.grow()
 		return zone
 	}, restart},
-	"repair": {16 << 10, func(c *cluster) []*world.Process { return emptied(c, c.nodes[0]) }, restart},
-	"table": {512 << 10, func(c *cluster) []*world.Process {
+	"repair": {16 << 10, 100_000, func(c *cluster) []*world.Process {
+		c.outgrowLog()
+		return emptied(c, c.nodes[0])
+	}, restart},
+	"table": {512 << 10, 400_000, func(c *cluster) []*world.Process {
+		c.grow()
 		return emptied(c, c.members[(slices.Index(c.members, c.leader())+1)%len(c.members)])
 	}, restart},
-	"move": {16 << 10, func(c *cluster) []*world.Process {
-		c.grow()
+	"move": {16 << 10, 100_000, func(c *cluster) []*world.Process {
+		c.outgrowLog()
 		return c.nodes[6:]
 	}, func(c *cluster, _ []*world.Process) func() bool {
 		c.orders = append(c.orders, operator.Command{Verb: operator.AddGroups, Count: 1})
@@ -135,7 +149,6 @@ func every(w *world.World, test func() bool) func() bool {
 	}
 }
 
-// The data is small, so the link is too. Each feed and page takes longer on it than any timeout.
 func TestATransferCrossesANarrowLinkOnce(t *testing.T) {
 	for name, tr := range transfers {
 		t.Run(name, func(t *testing.T) {
@@ -143,7 +156,7 @@ func TestATransferCrossesANarrowLinkOnce(t *testing.T) {
 			size := tr.cross(t, 10_000_000_000, 0)
 			for _, stall := range []time.Duration{0, 1500 * time.Millisecond} {
 				t.Run(fmt.Sprint("stall ", stall), func(t *testing.T) {
-					if carried := tr.cross(t, 400_000, stall); carried > size*6/5 {
+					if carried := tr.cross(t, tr.narrow, stall); carried > size*6/5 {
 						t.Errorf("the link carried %d bytes for %d", carried, size)
 					}
 				})

@@ -90,12 +90,12 @@ func (l *link) take(spare [][]byte, most int) [][]byte {
 
 func (l *link) discard() { l.mesh.metrics.unreachable.Add(float64(len(l.take(nil, maxQueued)))) }
 
-// serve carries messages both ways until conn fails or has carried nothing for idle.
-func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
+// serve carries messages both ways until conn fails, has carried nothing for idle, or its peer is overdue by silence.
+func (l *link) serve(conn *tls.Conn, idle, silence time.Duration) error {
 	l.mesh.metrics.connections.Inc()
 	defer l.mesh.metrics.connections.Dec()
 	raw := conn.NetConn().(*socket)
-	raw.idle = idle
+	raw.idle, raw.silence = idle, silence
 	l.connected.Store(raw)
 	defer l.connected.Store(nil)
 	beat := newHeartbeatTimer()

@@ -18,6 +18,9 @@ const (
 	// heartbeat is longer than the time between a node's reports, which therefore need none.
 	heartbeat = 750 * time.Millisecond
 	silence   = loop.StallLimit
+	// The end that has accepted a connection waits for replySilence instead. It cannot dial again, so
+	// hanging up would only throw away a reply that is half sent. TCP takes seconds to resume after a stall of one.
+	replySilence = 5 * silence
 )
 
 // These end a connection that has not failed.
@@ -69,8 +72,8 @@ func (h *heartbeatTimer) fire() bool {
 // It sits under TLS, so that a large message on a slow network counts as progress.
 type socket struct {
 	corkedConn
-	// idle is set after the handshake, which has a limit of its own.
-	idle time.Duration
+	// These are set after the handshake, which has a limit of its own.
+	idle, silence time.Duration
 	// peerTrusts is what a client said in the handshake.
 	peerTrusts []auth.SetID
 
@@ -127,7 +130,7 @@ func (s *socket) awaiting() bool { return s.sending || s.unheard }
 func (s *socket) watch() {
 	limit := s.idle
 	if s.awaiting() {
-		limit = silence
+		limit = s.silence
 	}
 	_ = s.SetReadDeadline(time.Now().Add(limit)) // fails only on a closed socket, as the read then does
 }

@@ -197,7 +197,7 @@ func (m *Mesh) dial(l *link) {
 		start := time.Now()
 		conn, err := m.connect(l.route.addr)
 		if err == nil {
-			err = l.serve(conn, idleTimeout)
+			err = l.serve(conn, idleTimeout, silence)
 		} else {
 			l.discard()
 		}
@@ -282,7 +282,7 @@ func (m *Mesh) serveAccepted(conn *tls.Conn) {
 	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // without one, operators see only the role
 	l.client = &auth.Holder{Role: PeerRole(conn), Host: host, Trusts: conn.NetConn().(*socket).peerTrusts}
 	m.mu.Unlock()
-	err := l.serve(conn, 2*idleTimeout)
+	err := l.serve(conn, 2*idleTimeout, replySilence)
 	m.log.Debug("mesh connection ended", "peer", conn.RemoteAddr().String(), "error", err)
 	for !m.retire(l) {
 		l.discard()

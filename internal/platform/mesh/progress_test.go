@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"testing"
@@ -116,4 +117,22 @@ func TestOnlyABacklogThatShrinksIsLeaving(t *testing.T) {
 			t.Errorf("%s: it last moved at %v", name, out.movedAt)
 		}
 	}
+}
+
+func TestAReplyOutlastsAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		catalog := c.start(auth.Catalog)
+		conn := c.dialTLS(catalog, must(LoadCredential(c.dir, auth.Node)).TLS())
+		defer conn.Close()
+		out := bufio.NewWriter(conn)
+		if writeFrame(out, follow(0)); out.Flush() != nil {
+			t.Fatal("the request was not sent")
+		}
+		catalog.Send(catalog.next(t).From, loop.Bulk, largeMessage)
+		time.Sleep(2 * silence)
+		if reply, err := readFrame(conn, func() {}); err != nil || len(reply) != len(largeMessage) {
+			t.Fatalf("the reply was lost: %v", err)
+		}
+	})
 }
