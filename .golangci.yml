@@ -32,6 +32,8 @@ linters:
       forbid:
         - pattern: ^http\.(DefaultClient|Get|Head|Post|PostForm)$
           msg: it follows any redirect, so use a client with outside.StayOnServer
+        - pattern: ^http\.DefaultTransport$
+          msg: it keeps a dead HTTP/2 connection, so use dial.NewTransport
     govet:
       enable: [nilness, unusedwrite]
     nolintlint:

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/announce/message"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -26,10 +27,24 @@ const maxAnswer = 4 << 20
 
 // client keeps a connection for each of the requests that go at once.
 var client = func() *http.Client {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := dial.NewTransport()
 	transport.MaxIdleConnsPerHost = checksAtOnce
 	return &http.Client{Transport: transport}
 }()
+
+// send makes a request. After an answer that tells of an outage, the next takes a new connection, which may lead to another worker.
+func send(req *http.Request, read func(*http.Response) error) error {
+	resp, err := client.Do(req)
+	if err != nil {
+		return err
+	}
+	err = read(resp)
+	_ = resp.Body.Close()
+	if resp.StatusCode > http.StatusNotImplemented {
+		client.CloseIdleConnections()
+	}
+	return err
+}
 
 // An Index is an indexer's ingest URL.
 type Index struct{ URL *url.URL }
@@ -43,7 +58,7 @@ func (x Index) get(ctx context.Context, v any, query url.Values, path ...string)
 }
 
 // ask posts a body, or gets if that is nil. It leaves v alone if the answer is empty.
-func (x Index) ask(ctx context.Context, body []byte, v any, query url.Values, path ...string) (http.Header, error) {
+func (x Index) ask(ctx context.Context, body []byte, v any, query url.Values, path ...string) (header http.Header, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	u := x.URL.JoinPath(path...)
@@ -56,20 +71,18 @@ func (x Index) ask(ctx context.Context, body []byte, v any, query url.Values, pa
 		req.Method = http.MethodPost
 		req.Header.Set("Content-Type", "application/json")
 	}
-	resp, err := client.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	switch resp.StatusCode {
-	case http.StatusOK:
-		return resp.Header, json.NewDecoder(io.LimitReader(resp.Body, maxAnswer)).Decode(v)
-	case http.StatusNoContent:
-		return resp.Header, nil
-	case http.StatusNotFound:
-		return nil, ErrNotSupported
-	}
-	return nil, refusal(resp)
+	err = send(req, func(resp *http.Response) error {
+		switch header = resp.Header; resp.StatusCode {
+		case http.StatusOK:
+			return json.NewDecoder(io.LimitReader(resp.Body, maxAnswer)).Decode(v)
+		case http.StatusNoContent:
+			return nil
+		case http.StatusNotFound:
+			return ErrNotSupported
+		}
+		return refusal(resp)
+	})
+	return header, err
 }
 
 // A refusalError quotes the start of an answer's body, which is outside text.
@@ -100,6 +113,17 @@ func (x Index) status(ctx context.Context, ad cid.Cid) (status Status, err error
 	err = x.get(ctx, &status, nil, "sync/status/ad", ad.String())
 	status.Reason = cmp.Or(status.Reason, status.SkipReason)
 	return status, err
+}
+
+// An application says whether an index has acknowledged an advertisement, and when by its own clock.
+type application struct {
+	Indexed bool
+	Since   time.Time
+}
+
+func (x Index) application(ctx context.Context, ad cid.Cid) (a application, err error) {
+	err = x.get(ctx, &a, nil, "sync/status/ad", ad.String())
+	return a, err
 }
 
 // statusesAtOnce is how many advertisements one request may ask after.
@@ -222,15 +246,12 @@ func (x Index) announce(ctx context.Context, publisher peer.ID, head cid.Cid, ad
 		return err
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
-	resp, err := client.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusNoContent {
-		return fmt.Errorf("announcing: %w", refusal(resp))
-	}
-	return nil
+	return send(req, func(resp *http.Response) error {
+		if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusNoContent {
+			return fmt.Errorf("announcing: %w", refusal(resp))
+		}
+		return nil
+	})
 }
 
 // Metadata returns that of a context, or nothing if the index does not hold it.

@@ -31,16 +31,20 @@ func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, tempor
 		return t.nextStage(r), nil
 	}
 	held, err := s.index.context(ctx, s.ID, r.Temporary)
-	if err = cmp.Or(unread, unlisted, err); err != nil {
+	sent, gained := t.live[string(r.Temporary)], false
+	if err = cmp.Or(unread, unlisted, err); err == nil && !r.Emptied {
+		gained, err = s.targetMayHaveGained(ctx, sent[0].CID, seen, target, held)
+	}
+	if err != nil {
 		s.report(Status{State: "no status", Reason: err.Error()})
 	} else if r.Emptied && target.Hashes >= held.Hashes && !held.Recounting {
 		return t.nextStage(r), nil
 	}
-	known, sent := err == nil && held.ContextID != nil, t.live[string(r.Temporary)]
+	known := err == nil && held.ContextID != nil
 	switch read, given, err := s.countGiven(ctx, r, t.head, seen.Committed); {
 	case err != nil:
 		return nil, err
-	case held.Hashes > given, held.Hashes == given && held.Recounting:
+	case gained, held.Hashes > given, held.Hashes == given && held.Recounting:
 		s.verdicts[sent[0].CID] = errLacksAdditions
 	case !known, held.Recounting, held.Hashes > read: // The count says nothing yet, so the stage is awaited again.
 		delete(s.verdicts, sent[0].CID)
@@ -53,6 +57,45 @@ func (s *settling) safeStage(ctx context.Context, t *tail, r replacement, tempor
 		ads = t.nextStage(r)
 	}
 	return ads, nil
+}
+
+// targetMayHaveGained reports whether the index has been on another branch since a replacement's first stage, and may have more in the
+// target than the folder can account for. A branch that left before that stage knows nothing of the temporary context.
+func (s *settling) targetMayHaveGained(ctx context.Context, firstStage cid.Cid, seen reading, target, temporary Context) (bool, error) {
+	if seen.Forked.IsZero() || target.ContextID == nil {
+		return false, nil
+	}
+	if first, err := s.index.application(ctx, firstStage); err != nil || !first.Since.Before(seen.Forked) {
+		return false, err
+	}
+	last, given, err := s.countInContext(ctx, target.ContextID)
+	if err == nil && last.Defined() {
+		var own application
+		if own, err = s.index.application(ctx, last); !own.Indexed { // That branch has emptied it, as a second stage does.
+			given = temporary.Hashes
+		}
+	}
+	return err == nil && (target.Hashes > given || target.Recounting), err
+}
+
+// countInContext counts the hashes that the chain has given a context since its last removal, and returns the last advertisement that gave any.
+func (c *chain) countInContext(ctx context.Context, contextID []byte) (last cid.Cid, given uint64, _ error) {
+	counted := map[cid.Cid]bool{cid.Undef: true}
+	for ad, err := range c.advertisements() {
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return last, 0, err
+		} else if !bytes.Equal(ad.ContextID, contextID) || !ad.Remove && counted[ad.Entries] {
+			continue
+		} else if ad.Remove {
+			break
+		}
+		count, err := c.countHashes(ad.Entries)
+		if err != nil {
+			return last, 0, err
+		}
+		last, given, counted[ad.Entries] = cmp.Or(last, ad.CID), given+count, true
+	}
+	return last, given, nil
 }
 
 // mayBeNeeded reports whether a replacement that seems to have ended on a lost branch may still hold content that nothing else does.

@@ -89,11 +89,8 @@ func (w *withdrawals) await(ctx context.Context, target []byte) (cid.Cid, error)
 
 // followsLostBranches reports whether the index has applied ad since it last left another branch, and is still on this one.
 func (p *Publisher) followsLostBranches(ctx context.Context, ad cid.Cid) (bool, error) {
-	var applied struct {
-		Indexed bool
-		Since   time.Time
-	}
-	if err := p.index.get(ctx, &applied, nil, "sync/status/ad", ad.String()); err != nil {
+	applied, err := p.index.application(ctx, ad)
+	if err != nil {
 		return false, err
 	}
 	seen, err := p.index.reading(ctx, p.ID())

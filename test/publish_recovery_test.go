@@ -174,6 +174,39 @@ func TestACopyFromDuringAReplacementUndoesNothingLater(t *testing.T) {
 	}
 }
 
+func TestAReplacementKeepsWhatAnotherBranchHasAddedSinceItBegan(t *testing.T) {
+	for _, c := range []struct {
+		name, standbyContext string
+		forkedAt, code       int
+		says, want           string
+	}{
+		{"to its target", "site", 2, 2, "lacks changes", "replacing:ac site:abd"},
+		{"to another context", "docs", 2, 0, "", "docs:d site:ac"},
+		{"before it began", "site", 0, 0, "", "site:ac"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			x, dir := startSite(t)
+			standby := copyOf(t, dir)
+			x.cutReplacement(dir, "replacing-")
+			x.with(func() { // It applies the first stage once the run has ended.
+				for _, ad := range x.backlog {
+					if !ad.Remove {
+						x.contexts[string(ad.ContextID)] = []string{"a", "c"}
+					}
+					x.states[ad.CID.String()] = "acknowledged"
+				}
+			})
+			x.publish(0, "may be all that holds", standby, "--context "+c.standbyContext, "d")
+			x.with(func() { x.since, x.forked = time.Unix(1, 0), time.Unix(int64(c.forkedAt), 0) })
+			x.publish(c.code, c.says, dir, "", "")
+			x.expect(c.want)
+			x.with(func() { x.since = time.Unix(3, 0) })
+			x.publish(0, "", dir, "--context site --replace", "ae")
+			x.expect(map[string]string{"site": "site:ae", "docs": "docs:d site:ae"}[c.standbyContext])
+		})
+	}
+}
+
 func TestAProviderThatTheIndexHasDeletedReturns(t *testing.T) {
 	t.Parallel()
 	x, dir := newIndexer(t), t.TempDir()

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
@@ -61,7 +62,7 @@ type source struct {
 func (s *source) distrustCaches() { s.distrustUntil.Store(int64(s.now() + distrustFor)) }
 
 func newClient() (_ *http.Client, err error) {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := dial.NewTransport()
 	if transport.Proxy, err = proxy.FromEnvironment(); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/outside"
 )
@@ -130,7 +131,7 @@ func openBucket(ctx context.Context, u *url.URL) (source, error) {
 }
 
 func openServer(base *url.URL) source {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := dial.NewTransport()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxInUse, maxInUse, 64<<10
 	transport.Proxy, transport.DisableCompression = nil, true
 	// The operator has chosen this host, which may be private. A redirect would let the mirror choose another.

@@ -125,6 +125,8 @@ type Summary struct {
 	State  string               `json:"state"`
 	// Silent is set if no publisher serves a head for the provider any more.
 	Silent bool `json:"silent,omitempty"`
+	// Held is set while a restore keeps it out of answers.
+	Held bool `json:"held,omitempty"`
 	// FallsBehind is set while its publisher keeps advertising, and what it advertised 30 s ago is not applied.
 	FallsBehind bool `json:"falls_behind,omitempty"`
 	// Lag counts the advertisements that are known and not yet acknowledged.
@@ -143,7 +145,7 @@ type Summary struct {
 func (v *view) summaryOf(id peer.ID) Summary {
 	state, lag, progress := v.summary()
 	return Summary{
-		ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Silent: v.silent, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
+		ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Silent: v.silent, Held: v.provider.Held, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
 		Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked, FallsBehind: progress.FallsBehind,
 		Rebuild: v.rebuild.State, RebuildReason: v.rebuild.Reason,
 	}

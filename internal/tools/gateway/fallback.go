@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/proxy"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -58,7 +59,7 @@ func NewFallback(urls ...string) (_ *Fallback, err error) {
 		}
 		bases = append(bases, strings.TrimSuffix(strings.TrimRight(raw, "/"), "/routing/v1"))
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := dial.NewTransport()
 	if transport.Proxy, err = proxy.FromEnvironment(); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ipfs/go-cid"
@@ -55,6 +56,9 @@ func parse(text string) (multihash.Multihash, error) {
 	name := text
 	if strings.ContainsAny(name, "/") {
 		if parts := rooted.FindStringSubmatch(name); parts != nil {
+			if strings.ContainsFunc(text, isSeparator) && slices.ContainsFunc(words(text)[1:], isHash) {
+				return nil, fmt.Errorf("%.100q has several hashes: give each by itself", text)
+			}
 			name = strings.Join(parts[1:], "")
 		}
 	}
@@ -110,7 +114,7 @@ func (l Line) fail(err error) error { return fmt.Errorf("line %d: %w", l.Number,
 func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
 
 // ErrNotText replaces the error about some line of a binary file, which would be gibberish.
-var ErrNotText = errors.New("the file is not text: save a list as plain lines, CSV or JSON, in UTF-8")
+var ErrNotText = errors.New("the file is not text, or is damaged: save a list as plain lines, CSV or JSON, in UTF-8")
 
 // Read reads a list in JSON or as lines of text. Every row must give a hash:
 // the error names the first that does not.

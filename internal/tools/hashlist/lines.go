@@ -17,6 +17,9 @@ const maxLine = 16 << 20
 // openQuote matches a line that ends inside a quoted cell.
 var openQuote = regexp.MustCompile(`(^|[,;\t])"([^"]|"")*$`)
 
+// errZeros is for what a crash or an unfinished download leaves in place of rows.
+var errZeros = errors.New("it has zero bytes, so the file is damaged, or is not text")
+
 // lines yields the lines of r, joining those that a quoted cell spans. It stops after the first error.
 func lines(r io.Reader) iter.Seq2[Line, error] { return joinedLines(r, startsLongCell) }
 
@@ -47,6 +50,10 @@ func joinedLines(r io.Reader, startsLongCell func(string) bool) iter.Seq2[Line, 
 				}
 				line.Text += rest
 				number += strings.Count(rest, "\n")
+			}
+			if strings.Contains(line.Text, "\x00") {
+				yield(Line{}, line.fail(errZeros))
+				return
 			}
 			if !yield(line, nil) {
 				return

@@ -17,6 +17,8 @@ const maxPreamble = 100
 var (
 	// kuboRow finds the CID in a row of `ipfs add`, `pin ls` or `ls`. The rest is a name, which may hold anything.
 	kuboRow = regexp.MustCompile(`^(?:added ([[:alnum:]]{8,})(?: |$)|([[:alnum:]]{8,}) (?:recursive|direct|indirect)\b|([[:alnum:]]{46,}) +(?:\d+ |- .*/$))`)
+	// laterKuboRow finds what kuboRow does, in the rest of a line.
+	laterKuboRow = regexp.MustCompile(` (?:added ([[:alnum:]]{46,})|([[:alnum:]]{46,}) (?:recursive|direct|indirect)\b|([[:alnum:]]{46,}) +(?:\d+|-) )`)
 	// kuboHeader is that of `ipfs ls -v`.
 	kuboHeader = regexp.MustCompile(`^Hash +Size +Name *$`)
 	// damagedCID matches a word that was surely meant as a CID, if it is not one.
@@ -254,9 +256,18 @@ func (l *layout) parse(line Line) ([]Item, error) {
 	}
 	// Under another header than its own, a hash and a number are no sign of `ipfs ls`.
 	if parts := kuboRow.FindStringSubmatch(line.Text); parts != nil && (parts[3] == "" || l.header == "" || kuboHeader.MatchString(l.header)) {
+		if joinsKuboRows(line.Text) {
+			return nil, line.fail(errors.New("it has several rows: put each on a line of its own"))
+		}
 		return parseWords(line, []string{strings.Join(parts[1:], "")})
 	}
 	return parseWords(line, wordsAndPaths(line.Text))
+}
+
+// joinsKuboRows reports whether what would be one row's name has another row, as `echo $pins` gives it.
+func joinsKuboRows(text string) bool {
+	return len(text) > 2*wholeHash &&
+		slices.ContainsFunc(laterKuboRow.FindAllStringSubmatch(text, -1), func(parts []string) bool { return isHash(strings.Join(parts[1:], "")) })
 }
 
 var errSeveral = errors.New(`several hashes among other columns: keep only the column to use, or name it "cid" in a header`)

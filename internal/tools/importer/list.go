@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
@@ -123,7 +124,7 @@ func isPrivate(ctx context.Context, host string) bool {
 	return err == nil && !slices.ContainsFunc(ips, outside.IsPublic)
 }
 
-var client = &http.Client{CheckRedirect: outside.StayOnServer}
+var client = &http.Client{Transport: dial.NewTransport(), CheckRedirect: outside.StayOnServer}
 
 func get(ctx context.Context, u *url.URL) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"time"
 
 	"golang.org/x/text/language"
@@ -32,7 +31,7 @@ func Pin(ctx context.Context, cluster control.Status) (ohttp.Pin, error) {
 		var pin ohttp.Pin
 		var offer ohttp.Offer
 		asking, cancel := context.WithTimeout(ctx, pinTimeout)
-		pin, offer, err = ohttp.FetchPin(asking, http.DefaultTransport, n.URL+ohttp.GatewayPath)
+		pin, offer, err = ohttp.FetchPin(asking, fetcher.Transport, n.URL+ohttp.GatewayPath)
 		cancel()
 		if pin.Name = offer.From.Name(); err == nil && cluster.Name != "" && pin.Name != cluster.Name {
 			err = fmt.Errorf("the URL of %s leads to another index", n.Name)

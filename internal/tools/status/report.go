@@ -37,10 +37,11 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	})
 	allSlow, slow := slowServers(cluster)
 	expired, expiring := certificates(cluster, time.Now())
+	held, catchingUp := heldProviders(providers)
 	return Report{
 		Status: cluster, Providers: providers,
-		Problems: append(problems(cluster), slices.Concat(expired, earlierCredentials(cluster), allSlow, crowding(cluster, providers))...),
-		Notices:  slices.Concat(slow, spaceNotices(cluster), missingSpares(cluster, false), outgrownPins(cluster), expiring, rotation(cluster), UnprovenFloors(cluster.Readers), upgradeNotices(cluster), conversion(cluster.Conversion), fallingBehind(providers), silence(providers)),
+		Problems: append(problems(cluster), slices.Concat(expired, earlierCredentials(cluster), allSlow, crowding(cluster, providers), held)...),
+		Notices:  slices.Concat(slow, spaceNotices(cluster), missingSpares(cluster, false), outgrownPins(cluster), expiring, rotation(cluster), UnprovenFloors(cluster.Readers), upgradeNotices(cluster), conversion(cluster.Conversion), catchingUp, fallingBehind(providers), silence(providers)),
 	}
 }
 

@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 )
+
+var fetcher = &http.Client{Transport: dial.NewTransport(), CheckRedirect: outside.StayOnServer}
 
 // The metrics behind the charts.
 const (
@@ -47,7 +50,7 @@ func scrape(ctx context.Context, url string) (reading, error) {
 	if err != nil {
 		return reading{}, err
 	}
-	response, err := (&http.Client{CheckRedirect: outside.StayOnServer}).Do(request)
+	response, err := fetcher.Do(request)
 	if err != nil {
 		return reading{}, err
 	}
