@@ -325,3 +325,5 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [gaps-in-testing](gaps-in-testing.md) | Five fixes got tests, and the rig now catches overrides that are dropped during a copy. | |
 | [stricter-generator](stricter-generator.md) | The chain generator excuses less, and found a false doubt about the order of mirrors. | |
 | [nodes-leads-and-limits](nodes-leads-and-limits.md) | Leads about nodes, and tests whose limits were restored. | |
+| [pages-of-one-state](pages-of-one-state.md) | Every page of a backup or of the orders names its state, and the reader checks it. | |
+| [what-a-reader-cannot-know](what-a-reader-cannot-know.md) | Why a reader cannot always tell a stopped copy or a `--same-index` restore, and why a relay can tell a group. | |

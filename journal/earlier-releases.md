@@ -1,6 +1,60 @@
 # The releases' full notes
 
-The changelog had 10,700 words, most of them about releases that nobody upgrades to any more. [It](../CHANGELOG.md) now keeps the steps that an upgrade still needs. These are the notes as they were published at commit 299ca18c, and they are not kept up to date.
+The changelog had 10,700 words, most of them about releases that nobody upgrades to any more. [It](../CHANGELOG.md) now keeps the steps that an upgrade still needs. These are the notes as they were published at commit 299ca18c, or for 7273c2bc at that commit, and they are not kept up to date.
+
+## 7273c2bc
+
+### Added
+
+For operators:
+
+- [Rolling upgrades](../docs/operations.md#upgrades), and [`can-stop`](../docs/operations.md#stopping-processes), which says whether some processes or a zone may stop. A node or front that gets SIGTERM goes on answering until its balancers have noticed.
+- [Settings](../docs/settings.md) from a file or the environment, `--check`, JSON logs, and `hushdex settings` for those that the whole cluster shares. More commands take `--json`.
+- [A Helm chart](../docs/kubernetes.md), [a production example](../docs/production.md) and [a runbook](../docs/runbook.md).
+- [Machines of unequal size](../docs/operations.md#capacity). Every `group` command takes `--dry-run`, and refuses a change that would not fit. Status shows the days until a node is full.
+- [Readers' keys](../docs/readers.md), for floors, caps and a private index.
+- [Taking over from a running storetheindex](../docs/takeover.md), with its CAR mirror, its policy and its list of providers.
+- `provider allow-publisher --serve-only`, for a host that serves a provider's advertisements without signing them.
+
+For readers and providers:
+
+- [A local copy](../docs/copy.md) of the whole index, which hides every lookup from the operator. A gateway can [keep one itself](../docs/gateway.md#with-a-local-copy).
+- An index has [a name](../docs/client.md#one-index-for-life), which readers take as `--expect` or in a named pin. Older readers cannot read such a pin.
+- A gateway takes [a list of trusted providers](../docs/gateway.md#only-the-providers-that-you-trust), `--public-addrs`, and several `--fallback` URLs.
+- Each ingest URL serves [a page](../docs/providers.md#is-it-indexed) that says whether content is indexed, and why not. It also serves storetheindex's `/stats`, and the TypeScript client as `/hushdex.js`.
+
+### Faster
+
+[Performance](../docs/performance.md) has the figures.
+
+- A relayed lookup costs a front about half the CPU on x86-64, and a gateway's takes an eighth of the bytes.
+- Busy clients [hold the providers' records](../docs/client.md#the-providers-records), which about halves their answers.
+- A node whose data does not fit in memory reads the disk about a seventh less often, but its cache takes longer to refill after a restart.
+- A busy node with one core needs up to a tenth less CPU, but its lookups take 2 to 4 ms longer.
+- Thousands of busy chains no longer overwhelm ingestion, or delay a quiet one. Workers need under half the CPU for repeated entries, and up to 64 MiB more memory.
+- A quiet catalog member no longer rewrites up to 570 MiB of its table every eight minutes.
+- A member's table takes 240 bytes a context, in place of 354. A member is at full speed within seconds of a restart, and a new one [copies the table as files](../docs/catalog.md#copying-the-table).
+
+### Fixed
+
+[The journal](bugs/README.md) has every fix. These lost content or gave wrong answers:
+
+- Under `skip-missing`, a cache or a misrouted server could have entries or removals skipped for good.
+- After a reindex or `restore --until`, a second publisher's old advertisements could remove acknowledged content, or bring back removed content.
+- After the members were rolled back, replaced nodes could give stale answers, and the catalog could acknowledge advertisements that a newer disk then lacked.
+- A reader could take a drill for the original, and say that nobody had acknowledged content.
+- go-libipni's reader could say "nobody" if a server had too many connections, a worker lost large packets, or nodes restarted just after a removal.
+- `publish` could unlist content if one replacement overrode another, or if it was given an unfinished download of a CAR file.
+
+These cost privacy or availability:
+
+- Readers ignored `ALL_PROXY`.
+- Logs and errors showed the passwords of URLs. A password in `--url` also went to readers, and is now dropped.
+- The manual said that an operator can name 43% of single lookups. One who knows the roots of files [names 88%](../docs/privacy.md#what-a-prefix-adds).
+- Servers could be killed in a small container. They now [size themselves to their cgroup](../docs/settings.md#memory-and-cpu).
+- In an overload most answers were late, and a node with an uneven disk refused most lookups.
+- One silent name server could stop a cluster or a relay.
+- A block that could not be decoded stopped its whole chain, and workers that disagreed on `--open` stalled new providers.
 
 ## After ab2859b0
 

@@ -11,6 +11,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [after-the-conversion](after-the-conversion.md) | An upgrade left a denial unsent, and restores mishandled the rebuilds that it starts. |
 | [aged-block-vouches-for-server](aged-block-vouches-for-server.md) | Under `skip-missing`, a cache that ignores queries vouched for a misrouted server. |
 | [aged-head-opens-reindex](aged-head-opens-reindex.md) | A reindex opened at a cached head that showed its age. |
+| [allow-costs-copies-the-whole-index](allow-costs-copies-the-whole-index.md) | After `provider allow`, copies read the whole index from the nodes, and stored it twice. |
 | [allow-of-content-never-denied](allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
@@ -23,10 +24,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [attach-stays-with-bad-leader](attach-stays-with-bad-leader.md) | During an attach, a leader that alone could not use the archive did not hand over. |
 | [avoided-relay-is-never-probed](avoided-relay-is-never-probed.md) | A reader could leave a relay for good. |
 | [backlog-eats-reserve](backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
+| [backlogs-outgrow-worker](backlogs-outgrow-worker.md) | Chains that waited for a turn kept their entries. |
+| [backlogs-use-up-descriptors](backlogs-use-up-descriptors.md) | Backlogs used up a worker's descriptors. |
 | [backup-drops-error](backup-drops-error.md) | A backup could take a refusal for its last page. |
+| [backup-goes-astray](backup-goes-astray.md) | A backup was reported, and was not where it had been sent. |
+| [backup-mixes-states](backup-mixes-states.md) | A backup mixed pages of several states. |
 | [backup-replaced](backup-replaced.md) | A backup of another or an older catalog replaced the only good one. |
 | [bare-line-feed](bare-line-feed.md) | A bare line feed could frame a request. |
 | [binary-context-misleads-stock-reader](binary-context-misleads-stock-reader.md) | go-libipni's reader listed the wrong extended providers. |
+| [blip-restarts-table-copy](blip-restarts-table-copy.md) | One stall restarted a member's copy of the table again and again. |
 | [blocked-log](blocked-log.md) | A log that was not read stopped a worker, a node or an election. |
 | [branch-cannot-be-restored](branch-cannot-be-restored.md) | An index made by `--until` could not always be restored itself. |
 | [branch-reindex-awaits-originals-publisher](branch-reindex-awaits-originals-publisher.md) | The reindex of an index made by `--until` can wait for a publisher that only the original had, until `catalog open --force`. |
@@ -38,6 +44,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [busy-replacement-starves-others](busy-replacement-starves-others.md) | A context that was replaced all the time kept `Run` from all other replacements. |
 | [busy-restored-service-drops-upload](busy-restored-service-drops-upload.md) | A busy restored service removed an upload that its folder lacked. |
 | [busy-service-gives-other-index-the-chain](busy-service-gives-other-index-the-chain.md) | A busy service gave its chain to another index at the same URL. |
+| [cache-exceeds-real-memory](cache-exceeds-real-memory.md) | A server sized itself to more memory than it could have. |
 | [cache-hides-misrouted-server](cache-hides-misrouted-server.md) | Behind a cache, `skip-missing` dropped a backlog while the server answered 404 to everything. |
 | [cache-ignores-queries](cache-ignores-queries.md) | A cache that ignores queries let a reindex open at an old head. |
 | [cached-head-undoes-removal](cached-head-undoes-removal.md) | A cached head made a reindex or a rebuild undo changes. |
@@ -55,11 +62,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [clients-stay-on-dead-fronts](clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
 | [command-serves-others-replacements](command-serves-others-replacements.md) | Beside a busy service, `publish` timed out although its content was listed. |
 | [command-waits-for-hot-context](command-waits-for-hot-context.md) | `publish` times out beside a context that is replaced all the time. |
+| [conversion-exports-denied-entries](conversion-exports-denied-entries.md) | An exporter gave out a denied provider's entries. |
 | [conversion-misses-crowded-bucket](conversion-misses-crowded-bucket.md) | A conversion to small contexts could grow a crowded bucket to 80 MB. |
 | [copy-beside-the-index](copy-beside-the-index.md) | A reader that was given a local copy also sent lookups to the index. |
 | [copy-lacks-parts](copy-lacks-parts.md) | A copy that lacked parts replaced the only sound one. |
 | [copy-of-records-fails-lookups](copy-of-records-fails-lookups.md) | A gateway's copy of the records failed where having none worked. |
 | [copy-offers-http2](copy-offers-http2.md) | A local copy could not follow an exporter or cache over HTTPS. |
+| [copy-remembers-answer-without-allowed-provider](copy-remembers-answer-without-allowed-provider.md) | A copy kept a remembered answer that lacked an allowed provider. |
+| [copy-stays-with-refusing-exporter](copy-stays-with-refusing-exporter.md) | A copy stayed with an exporter that refused. |
 | [crash-loses-note-of-removal](crash-loses-note-of-removal.md) | A worker's crash lost the note of an acknowledged removal. |
 | [crowding-counts-removed](crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [crowding-counts-repeats](crowding-counts-repeats.md) | Repeats used up the crowding quota. |
@@ -67,12 +77,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [cut-server-empties-stock-answers](cut-server-empties-stock-answers.md) | IPNI's own reader said "nobody" when its server was cut off for seconds. |
 | [cut-worker-refuses-stock-reader](cut-worker-refuses-stock-reader.md) | One of two workers lost its outgoing HTTP, and go-libipni's reader was refused everywhere. |
 | [damaged-copy-has-no-fallback](damaged-copy-has-no-fallback.md) | One damaged part blocked a restore, although an older copy was sound. |
+| [damaged-copy-takes-other-index](damaged-copy-takes-other-index.md) | A damaged copy forgot which index it was of. |
+| [damaged-list-replaces-content](damaged-list-replaces-content.md) | A damaged list was read in part. |
 | [damaged-log-stays](damaged-log-stays.md) | While a group was degraded, a damaged segment could not be mended. |
 | [damaged-pack-drops-changes](damaged-pack-drops-changes.md) | Damage to a publisher's folder silently dropped confirmed changes. |
 | [dead-disk-never-replaced](dead-disk-never-replaced.md) | A node with a dead or hung disk was never replaced, and a spare without a store took a place. |
 | [dead-group-empties-stock-answers](dead-group-empties-stock-answers.md) | With one group down, go-libipni's reader said "nobody" for other groups' content. |
 | [dead-group-keeps-others-damaged](dead-group-keeps-others-damaged.md) | While one group was down, no front or other node replaced a store that did not open. |
 | [dead-group-storms-nginx](dead-group-storms-nginx.md) | Behind the supplied nginx, one dead group slows the lookups of the others. |
+| [dead-http2-connection](dead-http2-connection.md) | Clients stayed with a dead HTTP/2 connection. |
 | [deaf-leader](deaf-leader.md) | A leader that could not hear put off the election for up to 2 s. |
 | [declined-beside-backlog](declined-beside-backlog.md) | A head that extends the chain was never followed after a mirror had applied the backlog. |
 | [deleted-provider-cannot-return](deleted-provider-cannot-return.md) | `publish` took an index that had deleted it for another index. |
@@ -87,6 +100,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [drained-group-stalls-metadata](drained-group-stalls-metadata.md) | `/metadata` gives no answer for unknown contexts if a drained group is stopped at once. |
 | [drill-blocks-real-restore](drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
 | [dropped-rows](dropped-rows.md) | Lists lost rows without a word. |
+| [earlier-restore-loses-order](earlier-restore-loses-order.md) | After an earlier release's `--accept-rollback`, a second chain did not wait. |
 | [election-restarts-table-copy](election-restarts-table-copy.md) | Writing the table's copy to the archive starts again at each election. |
 | [elections-restart-reading](elections-restart-reading.md) | Frequent elections kept a large copy from ever counting. |
 | [elections-restart-wait](elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
@@ -97,9 +111,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [empty-override](empty-override.md) | An `Override` without providers did not hide the provider's extended providers. |
 | [empty-spare-counted](empty-spare-counted.md) | An empty spare counted as a complete node. |
 | [endless-peer-leases](endless-peer-leases.md) | A pair or group that was cut off answered from the past without end. |
+| [exports-slow-a-refill](exports-slow-a-refill.md) | Exports slowed a refill below its least rate. |
 | [extended-metadata](extended-metadata.md) | An extended provider without metadata was not read as the IPNI specification says. |
+| [failback-drops-addition](failback-drops-addition.md) | A replacement dropped what another copy of the folder had added. |
 | [failed-add-is-published](failed-add-is-published.md) | An `Add` that failed was published all the same. |
 | [failed-rename](failed-rename.md) | Each failed rename left a whole flush on the disk. |
+| [failed-resolver-deletes-providers](failed-resolver-deletes-providers.md) | A failed resolver deleted providers that have a DNS name. |
 | [failed-sync-outlives-restart](failed-sync-outlives-restart.md) | After a failed sync and a restart, a power cut took all that was confirmed since. |
 | [failing-query-blocks-open](failing-query-blocks-open.md) | A server that fails every query kept a reindexed cluster closed. |
 | [fallback-success-becomes-502](fallback-success-becomes-502.md) | The gateway reported a published IPNS record as a failure. |
@@ -124,11 +141,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [fork-in-long-outage](fork-in-long-outage.md) | In a provider's outage, a stranger could remove its content by replaying an earlier chain. |
 | [fork-in-short-outage](fork-in-short-outage.md) | A short outage of home let another address replace the chain. |
 | [former-members-renew-terms](former-members-renew-terms.md) | A majority of a former list of members renewed cut-off nodes' terms without end. |
+| [frequent-bases-are-never-deleted](frequent-bases-are-never-deleted.md) | Frequent bases were never deleted. |
 | [front-and-dead-node](front-and-dead-node.md) | A client of a front and a dead node got errors in place of "nobody has it". |
 | [front-cut-from-one-group](front-cut-from-one-group.md) | A front that was cut off from one group kept its readers. |
 | [front-ready-while-useless](front-ready-while-useless.md) | A front stayed ready with old keys, an old map, or no way to any node. |
 | [frozen-relays-outlast-lookup](frozen-relays-outlast-lookup.md) | Two frozen relays of three failed a lookup. |
 | [frozen-worker-disk](frozen-worker-disk.md) | A worker whose disk hung kept its chains, and ingested nothing. |
+| [full-descriptors-delete-providers](full-descriptors-delete-providers.md) | A worker without descriptors deleted sound providers. |
 | [full-disk-hides-acknowledged](full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
 | [full-group-miscounts-updates](full-group-miscounts-updates.md) | While a group was full, some updates were not counted, and others many times. |
@@ -169,13 +188,16 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [import-undoes-decisions](import-undoes-decisions.md) | An import undid the operator's denials, unlistings and revocations. |
 | [inline-root-skips-dag-check](inline-root-skips-dag-check.md) | A cut CAR with an inlined root was taken for whole. |
 | [inlined-entries](inlined-entries.md) | Content hashes that were inlined in a link reached the catalog in the clear. |
+| [inner-volume-takes-table](inner-volume-takes-table.md) | A leader wrote the archive's table to a bare mount point. |
 | [interrupted-restore](interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
 | [ipni-readers](ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
 | [kept-log-outlasts-its-group](kept-log-outlasts-its-group.md) | The log kept for a degraded group stayed after its recovery, and so ingestion stayed stopped. |
 | [killed-command-leaves-no-trace](killed-command-leaves-no-trace.md) | A killed command's order could go unlisted, or be undone unnoticed. |
 | [lab-relay-takes-node-port](lab-relay-takes-node-port.md) | The lab's relay had the port of the first node that a scenario added. |
+| [lagging-nodes-flood-their-link](lagging-nodes-flood-their-link.md) | Nodes that had missed some of the log flooded their link, and never caught up. |
 | [large-lookups-outlive-reader](large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
 | [large-slot-deadlock](large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
+| [large-steps-depose-every-leader](large-steps-depose-every-leader.md) | On narrow links, large steps deposed one leader after another. |
 | [last-advertisement-vouches](last-advertisement-vouches.md) | `LastAdvertisement` seemed to vouch for advertisements that had no effect. |
 | [late-chain-after-forced-open](late-chain-after-forced-open.md) | After a forced opening, a late chain can lose its additions, or bring back old addresses. |
 | [late-instead-of-refused](late-instead-of-refused.md) | In overload, a request could outlast its reader's timeout with neither an answer nor a refusal. |
@@ -197,9 +219,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [list-forgets-gap](list-forgets-gap.md) | Moving content vanished while a list was applied. |
 | [list-repeats-what-it-passed](list-repeats-what-it-passed.md) | A mirror's list never skipped missing entries, and held up its provider. |
 | [listing-reopens-files](listing-reopens-files.md) | Listing providers opened the table's files for every row. |
+| [listings-flood-worker-link](listings-flood-worker-link.md) | One burst of listings stopped a far worker for good. |
 | [lists-read-wrong-part](lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
 | [log-outgrows-retention](log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
 | [lone-relay-ends-known-mix](lone-relay-ends-known-mix.md) | A reader forgot a mix of indexes when one of its two relays stopped. |
+| [long-allow-list-stops-copies](long-allow-list-stops-copies.md) | A long allow list stopped every copy. |
 | [long-bucket-read-by-each](long-bucket-read-by-each.md) | Each lookup of a long bucket that kept changing read it all, and waited for a round, in its slot. |
 | [long-chain-never-checked](long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
@@ -229,14 +253,17 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [new-leader-misses-spares](new-leader-misses-spares.md) | A new leader refused `group add` with "0 are up", while spares ran. |
 | [new-member-counts-before-it-has-the-log](new-member-counts-before-it-has-the-log.md) | One death stopped the catalog while a new member was catching up. |
 | [new-url-strands-replacement](new-url-strands-replacement.md) | A service with a new ingest URL never finished a replacement. |
+| [new-worker-ends-trial](new-worker-ends-trial.md) | A new worker ended the trial of a release. |
 | [new-worker-excuses-missing-one](new-worker-excuses-missing-one.md) | A new worker let a reindexed index open without an old worker's notes. |
 | [newer-disk-cure-fails](newer-disk-cure-fails.md) | The cure that status named for rolled-back members did not work. |
+| [next-copy-pin-is-logged-as-numbers](next-copy-pin-is-logged-as-numbers.md) | The exporter's next pin was logged as 32 numbers. |
 | [no-hash-reads-as-nobody](no-hash-reads-as-nobody.md) | Input that was no hash read as "nobody has it". |
 | [noted-head-is-swept](noted-head-is-swept.md) | A worker's note of a forgotten advertisement kept a reindexed cluster closed. |
 | [object-store-habits](object-store-habits.md) | Slow links and ordinary habits of object stores stopped the archive. |
 | [old-acceptance-hides-rollback](old-acceptance-hides-rollback.md) | One accepted rollback turned the workers' notes off for good. |
 | [old-announce-counts-again](old-announce-counts-again.md) | An announce from long ago counted again, and kept the index closed. |
 | [old-announce-hides-left-out-chain](old-announce-hides-left-out-chain.md) | An index made by `restore --until` lacks the later changes of a provider that has moved. |
+| [old-backup-drops-settings](old-backup-drops-settings.md) | A restore dropped the settings that an older program had not saved. |
 | [old-epoch-accepts-rollback](old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
 | [old-gap-needs-the-operator](old-gap-needs-the-operator.md) | A removal waited for a gap that was long over. |
 | [old-head-cuts-reading-short](old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
@@ -281,7 +308,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [pin-at-shard-boundary](pin-at-shard-boundary.md) | A short pin failed for the buckets that lie across two shards. |
 | [popular-hash-leaks-gateway-files](popular-hash-leaks-gateway-files.md) | A burst of large answers left a gateway with hundreds of open files. |
 | [power-cut-loses-reserve](power-cut-loses-reserve.md) | After a power cut, a full node's reserve could not be spent. |
+| [private-exporter-serves-metrics](private-exporter-serves-metrics.md) | A private index's exporter gave anyone its metrics. |
 | [protocol-reverts](protocol-reverts.md) | A run without `--protocol` could undo a context's last protocol. |
+| [provider-lists-kill-worker](provider-lists-kill-worker.md) | Requests for long lists got a worker killed. |
 | [provisional-judged-at-walk](provisional-judged-at-walk.md) | A provisional branch removed a context that was added after its walk. |
 | [publish-copy-lacks-head](publish-copy-lacks-head.md) | A copy of a `publish` folder made during a run was unusable. |
 | [publish-half-a-list](publish-half-a-list.md) | Ctrl-C could make `publish` commit half a list, and was ignored during a wait for input. |
@@ -318,6 +347,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reopening-leaves-rejected](reopening-leaves-rejected.md) | Opening an index lost the advertisements that it had rejected while closed. |
 | [repair-adopts-killed-run](repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
 | [repair-publishes-refused-run](repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
+| [repairing-copy-empties-stock-answers](repairing-copy-empties-stock-answers.md) | A repairing copy made go-libipni's reader say "nobody". |
 | [repeated-allow](repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
 | [repeated-move-empties-write-ahead-log](repeated-move-empties-write-ahead-log.md) | After a cancel, a second move and a power cut, nodes emptied their write-ahead logs. |
 | [repeated-order-fails](repeated-order-fails.md) | Repeating `forget`, `provider skip --ad` or `provider accept --ad` failed. |
@@ -343,6 +373,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restore-lacks-log](restore-lacks-log.md) | A restore without a reindex promised nodes a log that it did not have. |
 | [restore-misses-latecomers](restore-misses-latecomers.md) | A restore did not wait for nodes that joined after its backup. |
 | [restore-refuses-briefly](restore-refuses-briefly.md) | Some lookups are refused for a moment after a restore from the archive. |
+| [restore-revives-retired-credentials](restore-revives-retired-credentials.md) | A restore brought back retired credentials. |
 | [restore-shows-unpublished-past](restore-shows-unpublished-past.md) | A restore without a reindex answered for a few seconds from before the last acknowledgements. |
 | [restore-undoes-forget](restore-undoes-forget.md) | A restore undid `provider reset --forget` in silence. |
 | [restore-undoes-orders](restore-undoes-orders.md) | A restore undid orders from a second machine in silence. |
@@ -355,6 +386,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restored-service-keeps-stray](restored-service-keeps-stray.md) | A restored service's removal was confirmed, and the content stayed listed. |
 | [restored-table-opens-empty](restored-table-opens-empty.md) | A restored table with a damaged manifest was deleted, and a new index said "nobody". |
 | [restored-third-stage-empties-context](restored-third-stage-empties-context.md) | A folder that was copied during a replacement removed the only copy of content. |
+| [retire-misses-processes](retire-misses-processes.md) | `credentials retire` missed exporters, detouring workers and replaced nodes. |
 | [retries-link-lookups](retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
 | [retry-after-counts-as-silence](retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |
 | [retry-after-delays-hiding](retry-after-delays-hiding.md) | A dead server that sent `Retry-After` took 60 times as long to be hidden. |
@@ -395,6 +427,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [skip-undone-after-handover](skip-undone-after-handover.md) | A skipped advertisement came back after another of its provider's chains had gone on. |
 | [skipped-pieces-lost-at-reset](skipped-pieces-lost-at-reset.md) | The committed pieces of a skipped advertisement were lost at a reset or a reindex. |
 | [slow-answers-keep-frozen-relay](slow-answers-keep-frozen-relay.md) | Slow answers kept lookups at a frozen relay. |
+| [slow-copies-evict-each-other](slow-copies-evict-each-other.md) | Slow copies cut off each other's downloads. |
 | [slow-follower-copies](slow-follower-copies.md) | A member whose link is slower than the log grows copied the table again and again. |
 | [slow-leader-stays](slow-leader-stays.md) | A leader with a slow link or slow reads kept the lead. |
 | [slow-link-hedges](slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
@@ -418,6 +451,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stall-alert-silent](stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
 | [stalled-download-marks-a-gateway](stalled-download-marks-a-gateway.md) | The index could set a gateway apart by stalling its first download. |
 | [starting-front-is-called-another-index](starting-front-is-called-another-index.md) | A front that was starting was called another index. |
+| [status-hides-held-provider](status-hides-held-provider.md) | Status said Healthy while a provider was out of answers. |
 | [status-hides-left-out-chain](status-hides-left-out-chain.md) | Status was Healthy although going back in time had left a chain out. |
 | [status-of-what-is-in-force](status-of-what-is-in-force.md) | Some advertisements had a status that was not true of them. |
 | [step-outgrows-small-reserve](step-outgrows-small-reserve.md) | On disks of tens of MiB, one step could take the reserve, so `group add` did not relieve them. |
@@ -426,6 +460,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [stranger-replaces-chain](stranger-replaces-chain.md) | A stranger could wipe or revive a provider's content. |
 | [stranger-speaks](stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
 | [stray-404](stray-404.md) | One false 404 made the leader delete a copy or a segment. |
+| [stray-404-strands-copies](stray-404-strands-copies.md) | A few seconds of 404 made copies download everything again. |
 | [stray-cases](stray-cases.md) | A stray did not count as its target's content. |
 | [stray-takes-acknowledged-addition](stray-takes-acknowledged-addition.md) | Clearing a stray removed the only copy of an acknowledged upload. |
 | [superseding-opens-gap](superseding-opens-gap.md) | Content that moved through a superseded context read as absent. |
@@ -446,6 +481,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unread-fork-keeps-abandoned-ad](unread-fork-keeps-abandoned-ad.md) | A late permission applied a removal that an unseen fork had abandoned. |
 | [unreadable-log-stops-start](unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unreadable-node-counts-as-emptied](unreadable-node-counts-as-emptied.md) | Nodes that could not read their data for a moment left the cluster waiting for an operator. |
+| [unreadable-records-strand-copy](unreadable-records-strand-copy.md) | A copy with an unreadable file of records refused for good. |
 | [unsynced-folder](unsynced-folder.md) | A power cut could take a whole new folder. |
 | [until-follows-new-providers-thief](until-follows-new-providers-thief.md) | An index made by `--until` answered wrongly for a provider that began after the point. |
 | [until-forgets-later-publishers](until-forgets-later-publishers.md) | An index that went back in time never caught up with later publishers. |
@@ -458,6 +494,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [verify-calls-lost-log-unanswered](verify-calls-lost-log-unanswered.md) | `archive verify --archive` exits with 2, not 1, if the whole folder `log/` is gone. |
 | [verify-passes-damaged-history](verify-passes-damaged-history.md) | Damage to the archive's history passed `verify`, and an election forgot any damage. |
 | [wait-for-silent-node](wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
+| [walks-kill-worker-for-ever](walks-kill-worker-for-ever.md) | A crowd of long backlogs got a worker killed again and again. |
 | [way-back-undoes-takedowns](way-back-undoes-takedowns.md) | Going back to an earlier release undid takedowns in silence. |
 | [web-page-reads-private-copy](web-page-reads-private-copy.md) | A web page could read a private index through its visitor's copy or gateway. |
 | [window-widens-slowly](window-widens-slowly.md) | A lookup behind 255 that wait was held up for 42 ms, and its test had been loosened. |
