@@ -63,3 +63,11 @@ An archive that is rolled back with the members vouches for them, and two replac
 ## Tests
 
 `TestReplacedNodesDoNotVouchWhateverAWorkerHasForgotten`, `TestAfterAPowerCutTwoNodesAnswerOnceTheThirdOrTheOperatorSpeaks`, and `rollback/replaced-nodes-vouch MODE=alone`.
+
+## A second attempt at the archive that is rolled back too
+
+We took the archive's word out of `replacementsHeard`. That is one condition, and the known issue's simulation then gave no stale answer. The simulations with an archive or a power cut in their names all passed. But it withdraws the manual's promise that, with an archive, two nodes of a group resume after a power cut without an operator.
+
+No rule keeps that promise and ends the wrong answer. Take two histories. In one, the power fails and the third node dies. In the other, two nodes are down and get replaced, and then members, workers and archive go back to before that, the two return, and the third and the successors are away. The replacement could write only to what ran at the time, which is all either rolled back or away. So every byte that can be read is the same in both, and so is the answer. Clocks do not help, since an operator can replace two nodes in less time than a power cut lasts.
+
+So the choice is between a wrong answer that takes two replacements, a rollback of the archive and three absent nodes, and an outage after every power cut that kills one node. The code still takes the first.
