@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 // A connection proves that it works only when it is used, so an idle one costs no CPU.
@@ -16,10 +17,14 @@ import (
 const (
 	// heartbeat is longer than the time between a node's reports, which therefore need none.
 	heartbeat = 750 * time.Millisecond
-	silence   = 2 * time.Second
+	silence   = loop.StallLimit
+	// The end that has accepted a connection waits for replySilence instead. It cannot dial again, so
+	// hanging up would only throw away a reply that is half sent. TCP takes seconds to resume after a stall of one.
+	replySilence = 5 * silence
 )
 
-var errIdle = errors.New("idle")
+// These end a connection that has not failed.
+var errIdle, errHungUp = errors.New("idle"), errors.New("hung up")
 
 // A heartbeatTimer says when an end that has got messages, and written nothing since, must send a heartbeat.
 // The reader calls begin, arm and end, and the writer disarm and fire.
@@ -67,14 +72,16 @@ func (h *heartbeatTimer) fire() bool {
 // It sits under TLS, so that a large message on a slow network counts as progress.
 type socket struct {
 	corkedConn
-	// idle is set after the handshake, which has a limit of its own.
-	idle time.Duration
+	// These are set after the handshake, which has a limit of its own.
+	idle, silence time.Duration
 	// peerTrusts is what a client said in the handshake.
 	peerTrusts []auth.SetID
 
 	mu sync.Mutex
 	// The peer is awaited while messages are being written, and from then until it is heard.
 	sending, unheard bool
+	in               inflow
+	out              outflow
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -83,6 +90,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	s.watch()
+	s.in.beforeRead()
 	s.mu.Unlock()
 	n, err := s.Conn.Read(p)
 	s.mu.Lock()
@@ -91,6 +99,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		err = errIdle
 	}
 	s.unheard = false
+	s.in.afterRead(n)
 	return n, err
 }
 
@@ -121,7 +130,7 @@ func (s *socket) awaiting() bool { return s.sending || s.unheard }
 func (s *socket) watch() {
 	limit := s.idle
 	if s.awaiting() {
-		limit = silence
+		limit = s.silence
 	}
 	_ = s.SetReadDeadline(time.Now().Add(limit)) // fails only on a closed socket, as the read then does
 }
