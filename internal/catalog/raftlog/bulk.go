@@ -81,10 +81,10 @@ func (m *Member) Replicating() (moving bool) {
 	return moving
 }
 
-// keepSessions keeps the state of each copy or backup whose last page is still leaving, since its client can ask for no other yet.
+// keepSessions keeps the state of each copy whose last page is still leaving, since that member can ask for no other yet.
 func (m *Member) keepSessions() {
 	for client, l := range m.snapshotSessions {
-		if m.env.Progress(client, loop.Bulk).Moving || m.env.Progress(client, loop.Pages).Moving {
+		if m.env.Progress(client, loop.Bulk).Moving {
 			l.used = m.env.Now()
 		}
 	}
