@@ -19,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/inherited"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/lists"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/presence"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/reading"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rebuild"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/recovery"
@@ -104,11 +105,20 @@ func applyStep(live *rows.State, sealer seal.Sealer, at index.Position, by auth.
 	return x, nil
 }
 
+func recall(x *rows.Tx, note *wire.Announce) *wire.Refusal {
+	was := x.Chain(note.Publisher).Presence
+	refusal := recovery.Recall(x, note)
+	if was >= wire.Silent && x.Chain(note.Publisher).Presence == wire.Present {
+		presence.ReviewSpokenFor(x, note.Publisher)
+	}
+	return refusal
+}
+
 func applyCommand(x *rows.Tx, command wire.Command, scope wire.Scope) *wire.Refusal {
 	switch c := command.(type) {
 	case *wire.Announce:
 		if c.Followed {
-			return recovery.Recall(x, c)
+			return recall(x, c)
 		}
 		if !c.Restored {
 			c.Open = policy.IsOpen(x.State, c.Open)

@@ -151,7 +151,9 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 		}
 	}
 	rebuild.PolicyKept(x)
-	recovery.KeepChains(x, from)
+	for _, publisher := range recovery.KeepChains(x, from) {
+		presence.ReviewSpokenFor(x, publisher)
+	}
 	recovery.AwaitUnheard(x)
 	commit(x)
 }

@@ -111,6 +111,37 @@ func TestAPublisherThatHadReturnedSinceTheBackupIsFollowedAgain(t *testing.T) {
 	r.wantShown(1, 2)
 }
 
+func TestABackupsSilenceExcusesNoPublisherThatHasAnsweredSince(t *testing.T) {
+	for silence, fall := range map[string]func(*source){"hidden": (*source).fallSilent, "deleted": (*source).expire} {
+		for _, evidence := range []string{"orders", "note"} {
+			t.Run(silence+" "+evidence, func(t *testing.T) {
+				r := afterBackupOf(t, func(p, _ *source) {
+					p.add("old", "m", 1)
+					p.sync()
+					fall(p)
+				})
+				r.p.down, r.p.follower.Timing = false, DefaultTiming
+				last := r.p.add("new", "m", 2)
+				if evidence == "orders" {
+					r.p.sync()
+				}
+				r.backup.ReindexKeeping(r.Catalog)
+				r.Catalog = r.backup.Catalog
+				r.p.restart()
+				if r.p.down, r.p.follower.Timing.Hide = true, DefaultTiming.Poll; evidence == "note" {
+					r.p.recall(last)
+				}
+				_ = r.p.round()
+				wantText(t, r.shortfalls(), "has not been read to its head")
+				r.p.down = false
+				r.p.followFor(10 * DefaultTiming.Poll)
+				r.wantWhole()
+				r.wantShown(1, 2)
+			})
+		}
+	}
+}
+
 func TestOnlyAnAdvertisementThatWasAppliedIsNoted(t *testing.T) {
 	w, notes := newWorld(t), &fakeNotes{}
 	p := w.publisher("p")

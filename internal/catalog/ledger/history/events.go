@@ -40,6 +40,16 @@ func KeepAddrs(ch, later *wire.Chain) {
 	}
 }
 
+// KeepPresence ends as much of a restored chain's silence as a newer table shows to have ended.
+func KeepPresence(ch, later *wire.Chain) {
+	if later.Presence != wire.Unheard || ch.Presence == wire.Gone {
+		ch.Presence, ch.Silence = min(ch.Presence, later.Presence), min(ch.Silence, later.Silence)
+	}
+}
+
+// Answered ends a restored chain's silence, since its publisher has served an advertisement that the table lacks.
+func Answered(ch *wire.Chain) { ch.Presence, ch.Silence = min(ch.Presence, wire.Present), 0 }
+
 // BeginDraft numbers a draft's chain after the live one, since its rows and marks will become that one's.
 // The marks that the live chain has now will not hold if the draft replaces it.
 func BeginDraft(drafted, live *wire.Chain, replaces bool) {

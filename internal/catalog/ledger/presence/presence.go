@@ -35,6 +35,13 @@ func Review(x *rows.Tx, id peer.ID) {
 	}
 }
 
+// ReviewSpokenFor is Review for each provider of a publisher.
+func ReviewSpokenFor(x *rows.Tx, publisher peer.ID) {
+	for _, id := range policy.SpokenFor(x.State, publisher) {
+		Review(x, id)
+	}
+}
+
 // revokedIsSilent reports whether a provider may be hidden for the silence of a publisher that it no longer has. Revoking that is no sign of life.
 func revokedIsSilent(s *rows.State, id peer.ID) bool {
 	return slices.ContainsFunc(s.Policy(id).Revoked, func(publisher peer.ID) bool { return s.Chain(publisher).Presence >= wire.Silent })

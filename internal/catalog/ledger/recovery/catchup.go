@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -81,6 +82,9 @@ func Recall(x *rows.Tx, a *wire.Announce) *wire.Refusal {
 		expect(x, a.Publisher, a.Ad)
 	}
 	if forked || !history.Passed(x.State, a.Ad, a.Publisher) {
+		if x.Under(version.Eighth) && x.Followed(a.Publisher) {
+			history.Answered(x.EditChain(a.Publisher))
+		}
 		holdLate(x, a.Publisher)
 	}
 	return nil

@@ -28,7 +28,8 @@ func noteRebuiltAgain(x *rows.Tx, id peer.ID) {
 }
 
 // KeepChains gives a restored table what a newer one knows of where publishers are, and of how far their chains have come.
-func KeepChains(x *rows.Tx, newer *rows.State) {
+// It returns those whose presence has changed by that.
+func KeepChains(x *rows.Tx, newer *rows.State) (returned []peer.ID) {
 	newer.Scan(rows.Key(rows.ChainSpace), "", func(id string, _ []byte) bool {
 		publisher := peer.ID(id)
 		later := newer.Chain(publisher)
@@ -45,6 +46,10 @@ func KeepChains(x *rows.Tx, newer *rows.State) {
 			ch.CatchUp.Doubt = wire.UndoneRebuild
 		}
 		history.KeepAddrs(ch, later)
+		was := ch.Presence
+		if history.KeepPresence(ch, later); ch.Presence != was {
+			returned = append(returned, publisher)
+		}
 		if last := cmp.Or(later.CatchUp.Expected, later.Restart.Head, later.Cursor); !history.Passed(x.State, last, publisher) {
 			ch.CatchUp.Expected = last
 		}
@@ -52,6 +57,7 @@ func KeepChains(x *rows.Tx, newer *rows.State) {
 		contacts.Follow(x, publisher, later.Addrs)
 		return true
 	})
+	return returned
 }
 
 // AwaitUnheard marks the publishers that the policy allows, and of which no chain is known. Any of them may have spoken since the backup.
