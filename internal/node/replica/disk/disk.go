@@ -28,7 +28,7 @@ type Disk struct {
 	jobs     *jobs
 	follower *follow.Follower
 	repairer *repair.Repairer
-	// exports has places and a pace of its own, so that exporters take neither from repairs.
+	// exports has places, a pace and a queue of its own, so that exporters take none from repairs.
 	server, exports *repair.Server
 	uploader        *archival.Uploader
 	writer          *writer
@@ -77,7 +77,7 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 		Flushed: func() index.Spans { return d.writer.flushedOf(f.manifest.Held) },
 	}
 	d.exports = new(*d.server)
-	d.exports.Wait = cfg.Pacer.ExportWait
+	d.exports.Wait, d.exports.Job = cfg.Pacer.ExportWait, d.jobs.on(exportQueue)
 	d.uploader = &archival.Uploader{Env: cfg.Env, Location: cfg.Archive.Location, Store: d.server, Pacer: cfg.Pacer}
 	d.writer = &writer{files: f, cfg: cfg, jobs: d.jobs, follower: d.follower, repairer: d.repairer, reserve: &d.reserve}
 	d.upkeep = &upkeep{cfg: cfg, jobs: d.jobs, store: f.store, writer: d.writer}

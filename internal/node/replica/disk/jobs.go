@@ -22,6 +22,7 @@ const (
 	cacheQueue    loop.Queue = "cache"
 	scrubQueue    loop.Queue = "scrub"
 	sourceQueue   loop.Queue = "pages for other nodes"
+	exportQueue   loop.Queue = "pages for exporters"
 	recheckQueue  loop.Queue = "recheck"
 	reserveQueue  loop.Queue = "reserve"
 	scratchQueue  loop.Queue = "scratch files"
