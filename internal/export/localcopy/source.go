@@ -13,11 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/export"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/platform/proxy"
 )
 
