@@ -95,7 +95,7 @@ func (s *crowdSource) Entries(root cid.Cid, effort fetch.Effort) round.ReadEntri
 		}
 		piece, err := s.busySource.Entries(root, effort)(ctx, at)
 		// A first piece may be dropped, since its size was not known.
-		if _, again := s.pieces.LoadOrStore(fmt.Sprint(root, at), true); len(at) > 0 && !again {
+		if _, again := s.pieces.LoadOrStore(root.KeyString()+string(at), true); len(at) > 0 && !again {
 			s.crowd.hashes.add(len(piece.Hashes))
 		}
 		return piece, err
