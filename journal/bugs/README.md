@@ -338,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reindex-passes-denied-publisher](reindex-passes-denied-publisher.md) | A reindex undid what a publisher had advertised before it was denied. |
 | [reindex-recalls-the-thief](reindex-recalls-the-thief.md) | A reindex repeated a theft that going back in time had undone. |
 | [reindex-reverts-protocol](reindex-reverts-protocol.md) | After a reindex, a run took a context's protocol from the operator's backup. |
+| [reindex-trusts-old-silence](reindex-trusts-old-silence.md) | A reindex trusted the backup's record of silence. |
 | [relay-mixes-indexes](relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
 | [relay-overrides-local-copy](relay-overrides-local-copy.md) | Lookups went to the index although the reader was given a local copy. |
 | [relieved-group-stays-full](relieved-group-stays-full.md) | After `group add` on disks that mostly held other files, the old group served nothing. |

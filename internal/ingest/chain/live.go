@@ -108,8 +108,8 @@ func (r *liveRound) unhide() error {
 func (r *liveRound) poll() {
 	f, sender := r.follower, r.own.Steps
 	blame := silence.BlameOpen
-	if counted := f.silence.Counted(); f.Workers != nil && !counted.IsZero() {
-		blame = f.Workers.Blame(counted)
+	if last := f.silence.Asking(r.own.Now()); f.Workers != nil && !last.IsZero() {
+		blame = f.Workers.Blame(last)
 	}
 	switch r.head, r.headErr = f.askHead(r.own.Ctx, &r.own.Chain); {
 	case r.head.Defined():

@@ -61,6 +61,8 @@ func (l Limits) Forget(chain *wire.Publisher, p *wire.Progress) bool {
 type Count struct {
 	// counted is the time up to which it has been counted. It is zero until the first failure.
 	counted time.Time
+	// asked is when the last request began.
+	asked time.Time
 	// untold is what the ledger has yet to be told of.
 	untold time.Duration
 	// failed is whether a request that was really sent has failed. paused is how long the publisher has since asked for none.
@@ -68,8 +70,13 @@ type Count struct {
 	paused time.Duration
 }
 
-// Counted returns the time up to which silence has been counted, or zero before the first failure.
-func (c *Count) Counted() time.Time { return c.counted }
+// Asking notes that a request begins. It returns when the last one did, or zero before the first failure.
+func (c *Count) Asking(now time.Time) (last time.Time) {
+	if last, c.asked = c.asked, now; c.counted.IsZero() {
+		return time.Time{}
+	}
+	return last
+}
 
 // Unheard notes that the publisher has served no head, and returns the silence and presence to put in the place of p's.
 // Blame is as it stood before the publisher was asked.
