@@ -13,11 +13,12 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/announce/message"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/platform/dial"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )

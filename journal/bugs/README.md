@@ -215,6 +215,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [leaver-keeps-old-address](leaver-keeps-old-address.md) | A replaced node with its group's last copy was of no use at a new address. |
 | [legal-http-ends-connection](legal-http-ends-connection.md) | Legal HTTP ended or stalled a sound connection. |
 | [libp2p-move](libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
+| [link-check-halves-silence](link-check-halves-silence.md) | The check of the link halved the count of silence. |
 | [link-to-bare-mount-takes-copy](link-to-bare-mount-takes-copy.md) | A copy went into a bare mount point that a top-level link led to. |
 | [list-forgets-gap](list-forgets-gap.md) | Moving content vanished while a list was applied. |
 | [list-repeats-what-it-passed](list-repeats-what-it-passed.md) | A mirror's list never skipped missing entries, and held up its provider. |

@@ -16,9 +16,9 @@ import (
 	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 )
 
 // A source opens a mirror's file by its path. It returns fs.ErrNotExist only if the mirror has said that it has none,

@@ -1,12 +1,16 @@
 package chain
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/ingest/chain/reach"
+	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
@@ -38,4 +42,40 @@ func TestAWorkersOwnFailureGivesUpNoEntries(t *testing.T) {
 	p.failFor(p.link([]int{1}), errOurs, time.Minute)
 	p.sync()
 	p.wantState(wire.Acknowledged, ad)
+}
+
+// checkedLink is a worker whose check of its link ends while the request that prompted it is still failing.
+type checkedLink struct {
+	Workers
+	now     func() time.Time
+	heardAt time.Time
+	doubts  int
+}
+
+func (l *checkedLink) Blame(since time.Time) silence.Blame {
+	heard := l.heardAt.After(since)
+	if l.heardAt = l.now().Add(time.Millisecond); heard {
+		return silence.BlamePublisher
+	}
+	l.doubts++
+	return silence.BlameEither
+}
+
+// slowToFail takes a second to serve no head.
+type slowToFail struct{ *source }
+
+func (s slowToFail) Head(context.Context, cid.Cid) (cid.Cid, error) {
+	s.now = s.now.Add(time.Second)
+	return cid.Undef, fetch.ErrUnreachable
+}
+
+func TestASoundLinkLetsEveryRoundOfSilenceCount(t *testing.T) {
+	p := newWorld(t).publisher("p")
+	p.add("c", "m", 0)
+	p.sync()
+	link := &checkedLink{Workers: p, now: func() time.Time { return p.now }}
+	p.follower.Workers, p.follower.Source = link, slowToFail{p}
+	if p.followFor(20 * DefaultTiming.Poll); link.doubts != 1 {
+		t.Errorf("%d rounds did not count, want only the first check's", link.doubts)
+	}
 }

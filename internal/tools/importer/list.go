@@ -16,10 +16,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/platform/dial"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/platform/dial"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"

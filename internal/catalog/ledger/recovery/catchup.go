@@ -7,9 +7,10 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/proto/version"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/coding"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/contacts"
