@@ -41,9 +41,9 @@ func hosted(t *testing.T, c *chain, signed schema.Advertisement) string {
 	if localNetwork(t).Client(newIdentity(2).id).RestoreBorders(ad); ad.Verify() != nil {
 		return "invalid"
 	} else if ad.Extended != nil {
-		return fmt.Sprint(ad.Extended.Providers[0].Addrs, ad.Extended.Providers[0].Metadata)
+		return fmt.Sprintf("%v %x", ad.Extended.Providers[0].Addrs, ad.Extended.Providers[0].Metadata)
 	}
-	return fmt.Sprint(ad.Addrs, ad.Metadata)
+	return fmt.Sprintf("%v %x", ad.Addrs, ad.Metadata)
 }
 
 func TestAHostMovesNoBorderBetweenSignedFields(t *testing.T) {
@@ -86,7 +86,7 @@ func TestAHostedAdvertisementThatIsNotWellFormedKeepsItsFields(t *testing.T) {
 			ad := c.draft()
 			ad.Addresses, ad.Metadata = addrs, []byte(metadata)
 			check(ad.Sign(c.key))
-			if own, got := c.decode(ad), hosted(t, c, ad); got != fmt.Sprint(own.Addrs, own.Metadata) {
+			if own, got := c.decode(ad), hosted(t, c, ad); got != fmt.Sprintf("%v %x", own.Addrs, own.Metadata) {
 				t.Errorf("%q and %q read as %s", addrs, metadata, got)
 			}
 		}
