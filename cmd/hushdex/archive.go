@@ -121,7 +121,8 @@ func withArchive(cmd *cobra.Command, url, credentials string, run func(admin.Arc
 	}
 	defer store.Close()
 	return run(admin.ArchiveRestore{
-		Archive: archive.New(store), Credentials: keys, OrdersFile: process.AdminFlags{Credentials: credentials}.OrdersFile(), Out: cmd.ErrOrStderr(),
+		Archive: archive.New(store), Credentials: keys, Trusted: keys[:len(credential.Trusted())],
+		OrdersFile: process.AdminFlags{Credentials: credentials}.OrdersFile(), Out: cmd.ErrOrStderr(),
 	})
 }
 

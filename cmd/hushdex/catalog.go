@@ -106,7 +106,7 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 		if err != nil {
 			return err
 		}
-		cfg.Archive.Credential = keys[0]
+		cfg.Archive.Credential, cfg.Archive.Retired = keys[0], keys[len(p.Credential.Trusted()):]
 	}
 	cfg.Name, cfg.Credentials, cfg.Holders = p.Name, p.Credential.Current(), p.Holders
 	member, err := catalog.Open(p.Loop, cfg)

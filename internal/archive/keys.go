@@ -9,8 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
@@ -106,10 +104,28 @@ func (a Archive) StoreKey(ctx context.Context, credential *Key) error {
 	return err
 }
 
-// OtherKeys names the objects by which credentials other than these unlock the archive.
-func (a Archive) OtherKeys(ctx context.Context, credentials []*Key) ([]string, error) {
-	names, err := a.list(ctx, keysFolder)
-	return slices.DeleteFunc(names, func(name string) bool {
-		return slices.ContainsFunc(credentials, func(k *Key) bool { return strings.HasPrefix(name, keyName(k)) })
-	}), err
+func retiredName(credential *Key) string { return keyName(credential) + "-retired" }
+
+// NoteRetired records that the cluster no longer trusts some credentials. They still unlock the archive.
+func (a Archive) NoteRetired(ctx context.Context, credentials []*Key) error {
+	for _, credential := range credentials {
+		noted, err := a.exists(ctx, retiredName(credential))
+		if err == nil && !noted {
+			_, err = a.put(ctx, retiredName(credential), body{})
+		}
+		if err != nil && !errors.Is(err, errTaken) {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindRetired returns the name of the object that NoteRetired has left for one of some credentials, or "".
+func (a Archive) FindRetired(ctx context.Context, credentials []*Key) (string, error) {
+	for _, credential := range credentials {
+		if noted, err := a.exists(ctx, retiredName(credential)); noted || err != nil {
+			return retiredName(credential), err
+		}
+	}
+	return "", nil
 }

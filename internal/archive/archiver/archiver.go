@@ -53,6 +53,8 @@ type Config struct {
 	Archive archive.Archive
 	// Credential is the key by which a restore is to unlock the archive.
 	Credential *archive.Key
+	// Retired are the keys of the credentials that the member no longer trusts.
+	Retired    []*archive.Key
 	Attachment archive.Attachment
 	// AttachedAfter is the newest position that could be published without the archive.
 	AttachedAfter uint64

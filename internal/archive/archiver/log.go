@@ -132,7 +132,10 @@ func (a *Archiver) openLog() {
 			return err
 		}
 		lost = l.lost || w.Tail().Number < written
-		return a.cfg.Archive.StoreKey(ctx, a.cfg.Credential)
+		if err := a.cfg.Archive.StoreKey(ctx, a.cfg.Credential); err != nil {
+			return err
+		}
+		return a.cfg.Archive.NoteRetired(ctx, a.cfg.Retired)
 	}, func() {
 		a.progress.Compared = true
 		l.writer, l.unproven, l.claimed, l.lost = w, true, false, false

@@ -168,7 +168,7 @@ func (g *Gate) start(of Attachment, at archiver.Position) {
 	ctx, stop := context.WithCancel(location.Context)
 	opened := location.Archive.OfCatalog(uint64(g.log.Cluster), g.log.Sealing.Secret)
 	g.run = &run{of: of, told: at, stop: stop, Archiver: archiver.Start(ctx, archiver.Config{
-		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, History: g.cfg.History,
+		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, Retired: location.Retired, History: g.cfg.History,
 		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Written: of.ID != g.chosen, Detached: of.Detached, Overruled: of.Overruled,
 		Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
 	}, at)}

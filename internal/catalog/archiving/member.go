@@ -20,6 +20,8 @@ type Location struct {
 	Archive archive.Archive
 	// Credential is the key of the member's, by which a restore unlocks the archive.
 	Credential *archive.Key
+	// Retired are the keys of the sets that it no longer trusts.
+	Retired []*archive.Key
 	// History is how far back in time a restore must be able to go.
 	History time.Duration
 	// Context ends when the member stops, and with it all calls to the store.

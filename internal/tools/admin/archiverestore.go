@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +36,8 @@ type ArchiveRestore struct {
 	Archive archive.Archive
 	// Credentials are tried in turn to unlock it, since no leader may have run with the newest yet.
 	Credentials []*archive.Key
+	// Trusted are those of Credentials whose holders the restored cluster would talk to.
+	Trusted []*archive.Key
 	Mode
 	// Keep goes with Reindex. That or AcceptRollback is needed for an archive that lacks changes.
 	Keep           *Orders
@@ -112,16 +113,16 @@ func (r *ArchiveRestore) unlock(ctx context.Context) (_ archive.Segment, err err
 	return archive.Segment{}, err
 }
 
-// unlockForRestore is unlock, but refuses credentials that have been replaced since. A copy of those keeps every earlier set.
+// unlockForRestore is unlock, but refuses credentials that have been retired since.
 func (r *ArchiveRestore) unlockForRestore(ctx context.Context) (archive.Segment, error) {
 	tail, err := r.unlock(ctx)
 	if err != nil || r.AcceptRollback {
 		return tail, err
 	}
-	others, err := r.Archive.OtherKeys(ctx, r.Credentials)
-	if len(others) > 0 {
-		err = fmt.Errorf("a leader has run with credentials that this copy lacks, as the archive's %s shows. A restore would bring back retired credentials, and may change every pin. "+
-			"Use the present ones. If they are lost, restore with --accept-rollback, and replace the credentials at once. If those others are the older, delete that object", strings.Join(others, ", "))
+	note, err := r.Archive.FindRetired(ctx, r.Trusted)
+	if err == nil && note != "" {
+		err = fmt.Errorf("a restore with this copy would bring back retired credentials, as the archive's %s shows, and may change every pin. "+
+			"Use the present ones. If they are lost, restore with --accept-rollback, and replace the credentials at once", note)
 	}
 	return tail, err
 }

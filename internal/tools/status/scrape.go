@@ -10,11 +10,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/outside"
-	"github.com/hushdex/hushdex/internal/platform/dial"
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/internal/platform/dial"
 )
 
 var fetcher = &http.Client{Transport: dial.NewTransport(), CheckRedirect: outside.StayOnServer}
