@@ -13,7 +13,7 @@
 
 With these, `catalog/backup-mixes-states` had 14 of 14 backups succeed, and restored one whole. In the unit test, links of 0.26 to 8 Mbit/s carry the table with at most a quarter sent twice.
 
-A leader of 7273c2bc refuses the new request as malformed, and its pages name no state. Refusing to go on would stop backups and `admin/orders` in the middle of an upgrade. So the reader sends that leader the first request at most once, with a new ID for each try. Only one state then has the ID, and any other route gets an error. On a slow link such a backup fails, but it cannot mix: at 3 Mbit/s, 17 of 17 failed.
+A leader of 7273c2bc refuses the new request as malformed, and its pages name no state. Refusing to go on would stop backups and `admin/orders` in the middle of an upgrade. So the reader sends that leader the first request at most once, with a new ID for each try. Only one state then has the ID, and any other route gets an error. Such a backup may fail, but it cannot mix. On the script's link, 17 of 17 failed while the client took a slow reply for a dead leader, and 5 of 5 succeeded once it no longer did.
 
 ## The other paged reads
 
