@@ -2,13 +2,13 @@
 """Each bulk transfer inside the cluster must end on a narrow link, carry its bytes about once, and cause no election.
 
 Trigger: the transfer that MODE names (feeds, repair, move, table, backup, listings, steps or records) crosses a link of MBIT (20) Mbit/s with a round trip of DELAY (150) ms.
-Another connection fills that link too, unless SHARED=0, and it passes nothing for STALL (1.1) s. The same transfer on the open link gives the bytes to expect,
-which for MODE=table is rough, since the table's files are merged meanwhile.
+Another connection fills that link too, unless SHARED=0, and it passes nothing for STALL (1.1) s. The same transfer on the open link gives the bytes to expect.
 Promises C9, C11 and C23. Needs root, tc, nft and /dev/net/tun.
 """
 
 import collections
 import fcntl
+import glob
 import multiprocessing
 import select
 import struct
@@ -163,10 +163,13 @@ def test() -> tuple[bool, str]:
     size -= idle * took
     prepare()
     elections = lambda: sum(m.logged("the catalog has a leader") for m in c.members if m not in far)
-    c.leader()  # The one before may just have been killed.
+    leader = c.leader()  # The one before may just have been killed.
     link.narrow(outward=MODE == "steps")
     before, elected, began = link.carried(), elections(), time.time()
     ended, limit = begin(), 60 + 4 * size * 8 / MBIT
+    if MODE == "table":  # Its files have been merged since the first copy. Packets add a twentieth.
+        wait("the copy to begin", lambda: link.carried() - before > 0.5)
+        size = 1.05 * sum(map(os.path.getsize, glob.glob(leader.dir + "/table*/checkpoint-*/*"))) / 1e6
     if STALL and until(lambda: link.carried() - before > size / 4, limit, 0.02):
         link.stall()
     done, took = until(ended, began + limit - time.time(), 0.2), time.time() - began
