@@ -33,7 +33,7 @@ def election() -> None:
         c[leader := c.await_leader()].kill()
         time.sleep(3)
         c[leader].start()
-    expect(lambda: not until(lambda: c.status().get("rules") == 7, 15, 0.5), "the version rose before the last front had tried the new program")
+    expect(lambda: not until(lambda: c.status().get("rules", 0) >= 7, 15, 0.5), "the version rose before the last front had tried the new program")
     c.start_with(c.released, "front-2")
     expect(lambda: request(c["front-2"].url + "/ready")[0] == 200, "the front cannot go back", 30)
     c.roll("front-2")

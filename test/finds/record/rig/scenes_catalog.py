@@ -22,7 +22,7 @@ def follower(c: Cluster) -> Process:
 
 
 def await_rise(c: Cluster, load: Load) -> None:
-    wait_until(load, lambda: c.status().get("rules") == 7, 90, "version-never-rises(N12)")
+    wait_until(load, lambda: c.status().get("rules", 0) >= 7, 90, "version-never-rises(N12)")
     load.note("the version has risen")
 
 
@@ -62,7 +62,7 @@ def rough_upgrade(c: Cluster, load: Load) -> None:
                 time.sleep(rng.uniform(0, 1))
                 restart([rng.choice([q, c.leader()])])
             wait_until(load, lambda: all(x.ready() for x in servers), 90, "not-ready(C11)")
-    if c.status().get("rules") == 7:
+    if c.status().get("rules", 0) >= 7:
         load.note(last, "is old", fault="version-rose-early(N12)")
     command(c, load, "group", "add")
     switch(last)
