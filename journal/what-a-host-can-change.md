@@ -20,14 +20,27 @@
 | Require metadata to begin with a transport's code | It refuses honest advertisements with other metadata. |
 | **Cut the signed bytes again** | Built. An address begins with a host's protocol, and metadata with a byte that no address has. If that gives well-formed fields, they count, and otherwise the host's do. It needs no policy, so workers do it for every advertisement under another's head, without waiting for rules 8. |
 
-A provider that signs a malformed address, or text as metadata, leaves its borders open.
+A provider that signs a malformed address, or text as metadata, leaves its borders open. So does the border before `/p2p`, with which an address may begin or go on.
 
 ## Extended providers and forks
 
-Dropping the entry would leave an honest peer out of answers, without a word. Rejecting the advertisement would lose its content once the next one overtook it. So the chain waits, as it does for other doubts, and the operator asks the provider. A peer that the provider lists already needs no second word.
+Dropping the entry would leave an honest peer out of answers, without a word. Rejecting the advertisement would lose its content once the next one overtook it. So the chain waits, as it does for other doubts, and the operator asks the provider. A peer that the provider lists already, or that the operator has once accepted for it, needs no second word.
 
-**Cost.** Under a host that may only serve, each new extended provider and each fork stops the chain until the operator acts. Nothing is lost meanwhile.
+**Cost.** Under a host that may only serve, each new extended provider, each fork and each new chain of a known provider stops the chain until the operator acts. Nothing is lost meanwhile.
 
 ## What cannot be closed
 
 The newest advertisement with another context ID, or with a shorter list, is one that the provider could have signed, byte for byte. Only the provider's next signature tells, through `PreviousID`. Waiting for that would never apply a provider's last advertisement. If the provider goes on from its own version, the chain forks, so the operator now hears of the change then.
+
+A rebuild reads whichever branch the host serves. It waits at a fork that the live chain has doubted or skipped, but cannot tell one that the live chain has never been shown. A host can also serve it an old head, as it can withhold anything.
+
+## What a model that did not write the code found
+
+| Script | Fault in the first fix |
+|---|---|
+| `chains/hosted-addresses-are-joined` | An honest address that began with `/p2p` was joined to the one before, even under the signer's own head. |
+| `takeover/accepted-helper-stops-host-again` | The same extended provider needed the operator's word for each context. |
+| `takeover/serving-host-passes-new-guards` | A second host could begin anew with an old first advertisement. A fork got in through a list. HTTP's metadata was not known. |
+| `takeover/rebuild-follows-made-up-fork` | A rebuild applied the fork at which the live chain waited. |
+
+Each is fixed, with a test in `serveonly_test.go` or `borders_test.go`.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	versions "github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
 
@@ -130,6 +131,11 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 			fmt.Fprintln(out, earlierCaveat)
 		}
 		return nil
+	}
+	if status, err := wire.Promise(catalog.Status)(ctx); err != nil {
+		return err
+	} else if status.Rules < versions.Eighth { // before the index is closed for it
+		return errors.New(wire.AwaitsUpgrade)
 	}
 	guardChange(f.cluster, catalog)
 	err = admin.Operator{Catalog: catalog, Wait: denialWait, Overruled: printOverruled(out)}.SetStanding(ctx, plan.Denials, operator.Denied, true)

@@ -12,6 +12,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [aged-block-vouches-for-server](aged-block-vouches-for-server.md) | Under `skip-missing`, a cache that ignores queries vouched for a misrouted server. |
 | [aged-head-opens-reindex](aged-head-opens-reindex.md) | A reindex opened at a cached head that showed its age. |
 | [allow-costs-copies-the-whole-index](allow-costs-copies-the-whole-index.md) | After `provider allow`, copies read the whole index from the nodes, and stored it twice. |
+| [allow-leaves-provider-hidden](allow-leaves-provider-hidden.md) | `provider allow` left a provider hidden. |
 | [allow-of-content-never-denied](allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
@@ -181,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [import-after-backup-is-forgotten](import-after-backup-is-forgotten.md) | A reindex forgets an unfinished import that began after the backup, and opens without that content. |
 | [import-after-trial-answers-nobody](import-after-trial-answers-nobody.md) | An import left an empty index open if it had ever had a provider. |
 | [import-answers-nobody](import-answers-nobody.md) | Content that an import had not read yet looked as if nobody had it. |
+| [import-around-the-rise](import-around-the-rise.md) | An import closed an index that it could not fill, and undid an earlier `unlist`. |
 | [import-denies-by-cached-404](import-denies-by-cached-404.md) | An import denied a provider because of a 404 that a CDN had kept. |
 | [import-reads-out-of-order](import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
 | [import-ready-too-soon](import-ready-too-soon.md) | An import said that it was ready although content was missing. |

@@ -50,3 +50,15 @@ func TestRevokingASilentHostShowsNoProvider(t *testing.T) {
 	next.sync()
 	w.wantShown(1, 2)
 }
+
+func TestAllowingShowsAProviderWhoseRevokedHostIsSilent(t *testing.T) {
+	h := newHosting(t)
+	h.add(h.owner, "a", 1)
+	h.order(operator.Command{Verb: operator.RevokePublisher, Peer: h.owner, Publisher: h.id})
+	h.down, h.follower.Timing.Hide = true, DefaultTiming.Poll
+	h.followFor(10 * DefaultTiming.Poll)
+	for _, standing := range []operator.Standing{operator.Denied, operator.Allowed} {
+		h.order(operator.Command{Verb: operator.SetStanding, Peer: h.owner, Standing: standing})
+	}
+	h.wantShown(1)
+}

@@ -133,15 +133,80 @@ func TestAPublisherThatOnlyServesUsesNoSignatureTwice(t *testing.T) {
 	}
 }
 
-func TestAProviderMovesBetweenHostsThatOnlyServeUnaided(t *testing.T) {
-	for _, continues := range []bool{true, false} {
+func TestAProviderMovesItsChainBetweenHostsThatOnlyServeUnaided(t *testing.T) {
+	h := newHosting(t)
+	last := h.add(h.owner, "a", 1)
+	h.source = h.publisher("next")
+	h.order(operator.Command{Verb: operator.AllowServing, Peer: h.owner, Publisher: h.id})
+	h.head = last
+	h.add(h.owner, "b", 2)
+	h.wantShown(1, 2)
+}
+
+// signed publishes an advertisement of the owner's, and follows no chain.
+func (h hosting) signed(ad wire.Ad) cid.Cid {
+	ad.Provider, ad.Signer = h.owner, h.owner
+	return h.publish(ad)
+}
+
+func TestASecondHostThatOnlyServesBeginsNoChainUnasked(t *testing.T) {
+	h := newHosting(t)
+	h.add(h.owner, "a", 1)
+	h.publishFor(h.owner, removing("a"))
+	h.sync()
+	h.source = h.publisher("next")
+	h.order(operator.Command{Verb: operator.AllowServing, Peer: h.owner, Publisher: h.id})
+	h.signed(h.adding("again", "m", 1))
+	h.wantDoubt("does not follow")
+	h.wantShown()
+	h.accept()
+	h.add(h.owner, "b", 2)
+	h.wantShown(1, 2)
+}
+
+func TestAnExtendedProviderIsAcceptedOnceForAllContexts(t *testing.T) {
+	h, helper := newHosting(t), peerID("helper")
+	h.publishFor(h.owner, listing(h.adding("a", "m", 1), h.owner, helper))
+	h.wantDoubt("an extended provider")
+	h.publishFor(h.owner, listing(h.adding("b", "m", 2), h.owner, helper)) // which comes in the same step
+	h.accept()
+	h.sync()
+	h.publishFor(h.owner, listing(h.adding("c", "m", 3), h.owner, helper))
+	h.sync()
+	h.wantShown(1, 2, 3)
+}
+
+// forgeRemoval serves the signature of an old removal for a context that came later.
+func (h hosting) forgeRemoval(meanwhile func()) {
+	before := h.add(h.owner, "a", 1)
+	h.signed(removing("other"))
+	h.add(h.owner, "b", 2)
+	meanwhile()
+	h.head = before
+	h.signed(removing("a"))
+}
+
+func TestAMadeUpForkGetsInByNoList(t *testing.T) {
+	h := newHosting(t)
+	h.forgeRemoval(func() { h.order(operator.Command{Verb: operator.RevokePublisher, Peer: h.owner, Publisher: h.id}) })
+	_ = h.settle()
+	h.order(operator.Command{Verb: operator.AllowServing, Peer: h.owner, Publisher: h.id})
+	_ = h.settle()
+	h.wantShown(1, 2)
+}
+
+func TestAMadeUpForkGetsInByNoRebuild(t *testing.T) {
+	for _, skipped := range []bool{false, true} {
 		h := newHosting(t)
-		last := h.add(h.owner, "a", 1)
-		h.source = h.publisher("next")
-		if h.order(operator.Command{Verb: operator.AllowServing, Peer: h.owner, Publisher: h.id}); continues {
-			h.head = last
+		h.forgeRemoval(func() {})
+		if h.wantDoubt("does not follow"); skipped {
+			h.skipStuck()
+			h.sync()
 		}
-		h.add(h.owner, "b", 2)
+		h.order(operator.Command{Verb: operator.Reset, Peer: h.owner, Forget: true})
+		for range 3 {
+			_ = h.settle()
+		}
 		h.wantShown(1, 2)
 	}
 }

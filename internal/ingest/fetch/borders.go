@@ -17,13 +17,16 @@ import (
 // addressStart matches the first protocol of an address.
 var addressStart = regexp.MustCompile(`/(ip6zone/[^/]+/ip6|ip4|ip6|dns|dns4|dns6|dnsaddr|unix|onion3?|garlic(32|64))/`)
 
-// RestoreBorders takes those of an advertisement's fields from the signed bytes, unless the publisher is its provider.
+// RestoreBorders takes those of an advertisement's fields from the signed bytes, unless the publisher is its provider or has signed it.
 // That changes nothing in a well-formed one. It must come before Verify.
 func (c *Client) RestoreBorders(ad *Advertisement) {
 	if ad.Provider == c.id || ad.invalid != nil {
 		return
 	}
-	s := &ad.signed
+	given, s := ad.signed, &ad.signed
+	if s.ExtendedProvider != nil {
+		s.ExtendedProvider = &schema.ExtendedProvider{Providers: slices.Clone(s.ExtendedProvider.Providers), Override: s.ExtendedProvider.Override}
+	}
 	moved := recut(&s.Addresses, &s.Metadata, !s.IsRm && !cidOf(s.Entries).Equals(schema.NoEntries.Cid))
 	if s.ExtendedProvider != nil {
 		for i := range s.ExtendedProvider.Providers {
@@ -31,7 +34,12 @@ func (c *Client) RestoreBorders(ad *Advertisement) {
 			moved = recut(&p.Addresses, &p.Metadata, false) || moved
 		}
 	}
-	if moved {
+	if !moved {
+		return
+	}
+	if signer, err := signerOf(&given); err == nil && signer == c.id {
+		ad.signed = given
+	} else {
 		*ad = Advertisement{CID: ad.CID, Previous: ad.Previous, Block: ad.Block, signed: *s}
 		ad.invalid = ad.readFields()
 	}
@@ -50,9 +58,8 @@ func recut(addrs *[]string, metadata *[]byte, needsMetadata bool) (moved bool) {
 	}
 	var cut []string
 	text := joined[:end]
-	starts := addressStart.FindAllStringIndex(text, MaxAddresses+1)
-	for _, start := range slices.Backward(starts) {
-		cut, text = append(cut, text[start[0]:]), text[:start[0]]
+	for _, start := range slices.Backward(addressStarts(text, *addrs)) {
+		cut, text = append(cut, text[start:]), text[:start]
 	}
 	if slices.Reverse(cut); text != "" || len(cut) > MaxAddresses || slices.Equal(cut, *addrs) {
 		return false
@@ -66,8 +73,24 @@ func recut(addrs *[]string, metadata *[]byte, needsMetadata bool) (moved bool) {
 	return true
 }
 
-// namesTransport reports whether metadata begins as IPNI asks: with a multicodec of the transports' range, or of that for private use.
+// addressStarts returns where addresses begin in a text. One may also begin with /p2p, or go on with that, so there the given border counts.
+func addressStarts(text string, given []string) (starts []int) {
+	for _, match := range addressStart.FindAllStringIndex(text, MaxAddresses+1) {
+		starts = append(starts, match[0])
+	}
+	at := 0
+	for _, addr := range given {
+		if at < len(text) && strings.HasPrefix(addr, "/p2p") {
+			starts = append(starts, at)
+		}
+		at += len(addr)
+	}
+	slices.Sort(starts)
+	return starts
+}
+
+// namesTransport reports whether metadata begins as IPNI asks: with a multicodec of the transports' range or of that for private use, or with HTTP's.
 func namesTransport(metadata []byte) bool {
 	code, _ := binary.Uvarint(metadata)
-	return code>>8 == 0x09 || code>>20 == 0x3
+	return code>>8 == 0x09 || code>>20 == 0x3 || code == 0x01e0
 }

@@ -51,6 +51,7 @@ func TestAHostMovesNoBorderBetweenSignedFields(t *testing.T) {
 	for name, shape := range map[string]edit{
 		"addition":     func(*schema.Advertisement) {},
 		"private code": func(ad *schema.Advertisement) { ad.Metadata = []byte("\x80\x80\xf8\x01x") },
+		"HTTP's code":  func(ad *schema.Advertisement) { ad.Metadata = []byte("\xe0\x03") },
 		"removal":      func(ad *schema.Advertisement) { ad.IsRm, ad.Metadata = true, nil },
 		"new address":  func(ad *schema.Advertisement) { ad.Entries, ad.Metadata = schema.NoEntries, nil },
 		"extended": func(ad *schema.Advertisement) {
@@ -81,7 +82,8 @@ func TestAHostMovesNoBorderBetweenSignedFields(t *testing.T) {
 
 func TestAHostedAdvertisementThatIsNotWellFormedKeepsItsFields(t *testing.T) {
 	c := newChain(cid.DagJSON)
-	for _, addrs := range [][]string{nil, {"/ip4/8.8.8.8/tcp/400", "junk"}, {"/dns4/dns/tcp/1"}, {"/ip6zone/a/ip6/2001:db8::1/tcp/1"}, {"/dns4/a.example/https/http-path/p"}} {
+	for _, addrs := range [][]string{nil, {"/ip4/8.8.8.8/tcp/400", "junk"}, {"/dns4/dns/tcp/1"}, {"/dns4/a.example/tcp/1", "/p2p-circuit"},
+		{"/ip6zone/a/ip6/2001:db8::1/tcp/1"}, {"/dns4/a.example/https/http-path/p"}} {
 		for _, metadata := range []string{"m", "1", "café", "\x80\x12"} {
 			ad := c.draft()
 			ad.Addresses, ad.Metadata = addrs, []byte(metadata)

@@ -55,6 +55,21 @@ func TestAProviderThatIsDeniedDuringAnImportIsLeftOut(t *testing.T) {
 	}
 }
 
+func TestAnUnlistingUnderEarlierRulesIsADecision(t *testing.T) {
+	catalog, rules := ledgertest.New(t, index.Compact), wire.NewestRules()
+	rules.Version = version.Seventh
+	catalog.Adopt(rules)
+	for _, s := range []operator.Standing{operator.Allowed, operator.Unlisted} {
+		if _, err := catalog.Client(auth.Admin).Send(time.Now(), new(standing(s)))(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	catalog.Adopt(wire.NewestRules())
+	if overruled, err := give(t.Context(), catalog.Client(auth.Admin), []operator.Command{standing(operator.Allowed)}); err != nil || len(overruled) != 1 {
+		t.Errorf("got %v, %v", overruled, err)
+	}
+}
+
 func TestAnImportWaitsForTheRulesThatProtectDecisions(t *testing.T) {
 	catalog, rules := ledgertest.New(t, index.Compact), wire.NewestRules()
 	rules.Version = version.Seventh

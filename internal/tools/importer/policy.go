@@ -69,7 +69,7 @@ func (p *PolicyPlan) planStandings() {
 	}
 	for _, id := range p.withRuled(allowed.except) {
 		switch standing, there := p.policies[id].Standing, allowed.has(id); {
-		case p.policies[id].Delisted && there != allowed.all:
+		case new(p.policies[id]).WasUnlisted() && there != allowed.all:
 			p.doubt(id, "the file names it, and it stays unlisted here; `hushdex provider allow` or `deny` ends that")
 		case standing == operator.Unlisted && allowed.all && !there:
 			p.Deny = append(p.Deny, id)

@@ -104,7 +104,7 @@ func (p *Plan) ruledOut(q Provider) string {
 		return "it is denied here, although the other indexer serves it; `hushdex provider allow` undoes that"
 	case policy.Standing == operator.Denied:
 		return "it is denied here"
-	case policy.Delisted:
+	case policy.WasUnlisted():
 		return "it has been unlisted here; `hushdex provider allow` undoes that"
 	case p.policies[q.Publisher].Standing == operator.Denied && !p.blocked[q.Publisher]: // or an earlier run has denied it
 		return fmt.Sprintf("its publisher %s is denied here", q.Publisher)

@@ -108,7 +108,7 @@ func actOnPolicy(x *rows.Tx, change *policy.Change) {
 		}
 	}
 	// This deletes nothing. A publisher that went long ago may be all that a change of permissions leaves.
-	presence.Review(x, id)
+	presence.ReviewAfter(x, id, change.WasDenied)
 	recovery.NoteCaughtUp(x, id)
 }
 

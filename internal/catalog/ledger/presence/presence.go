@@ -17,7 +17,10 @@ import (
 )
 
 // Review hides or shows a provider, by its policy and the most present of its publishers.
-func Review(x *rows.Tx, id peer.ID) {
+func Review(x *rows.Tx, id peer.ID) { ReviewAfter(x, id, false) }
+
+// ReviewAfter is Review after a command. If the provider was denied before, that is why it was hidden.
+func ReviewAfter(x *rows.Tx, id peer.ID, wasDenied bool) {
 	if x.Provider(id).Number == 0 {
 		if x.Policy(id).Standing == operator.Denied { // A rebuild may just have left it empty.
 			content.DropRetired(x, id)
@@ -28,7 +31,7 @@ func Review(x *rows.Tx, id peer.ID) {
 	if best == wire.Present && p.Refetch.Deleted() {
 		refetch.WelcomeBack(x, id)
 	}
-	silent := best == wire.Silent || best != wire.Present && p.Hidden && x.Under(version.Eighth) && revokedIsSilent(x.State, id)
+	silent := best == wire.Silent || best != wire.Present && p.Hidden && !wasDenied && x.Under(version.Eighth) && revokedIsSilent(x.State, id)
 	content.SetHidden(p, silent || p.Refetch.Deleted() || x.Policy(id).Standing == operator.Denied)
 	if p.Hidden {
 		recovery.HoldBack(x, id)

@@ -50,7 +50,7 @@ func applyOp(x *rows.Tx, r Reading, at *wire.Reading, a *wire.Advance, op *wire.
 	}
 	why, refusal := checkOp(x, r, at, op, a.Open)
 	if refusal == nil {
-		refusal = checkHosted(x, r, op)
+		refusal = checkHosted(x, r, op, why)
 	}
 	if refusal == nil {
 		refusal = r.comeTo(x, op)

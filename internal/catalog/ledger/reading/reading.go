@@ -44,8 +44,8 @@ type judge interface {
 	maySkip(ad *wire.Ad) bool
 	// mayDefer reports whether it may put an advertisement on a list that has closed since the verdict.
 	mayDefer() bool
-	// doubtHosted returns what is unproven about an op if its publisher may only serve, or "".
-	doubtHosted(op *wire.Op) string
+	// mayBeReplayed reports whether an op goes on from a place that its provider has left, on this chain or another.
+	mayBeReplayed(op *wire.Op) bool
 	// sequenceOf returns the Sequence that an advertisement gets if it is applied now.
 	sequenceOf(ad cid.Cid) uint64
 }

@@ -59,6 +59,7 @@ const (
 	// Package content:
 
 	ContextSpace   = 'x' // provider number, context ID: Context
+	VouchedSpace   = 'z' // provider, extended provider: nothing; the operator has accepted it from a publisher that may only serve
 	ExtensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
 	LinkSpace      = 'e' // provider number, generation, entries link: nothing; for those that the context's row has no room for
 	TombstoneSpace = 'T' // provider number, context ID; or 0, provider, a retired number: tombstone

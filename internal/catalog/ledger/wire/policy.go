@@ -31,7 +31,12 @@ type Policy struct {
 const delisted = operator.Denied + 1
 
 // Undecided reports whether the operator has said nothing of the peer's standing.
-func (p *Policy) Undecided() bool { return p.Standing == operator.Unlisted && !p.Delisted }
+func (p *Policy) Undecided() bool { return p.Standing == operator.Unlisted && !p.WasUnlisted() }
+
+// WasUnlisted reports whether the operator has made the peer Unlisted. Earlier rules only counted that, as a narrowing that no publisher explains.
+func (p *Policy) WasUnlisted() bool {
+	return p.Delisted || p.Standing == operator.Unlisted && p.Narrowings > uint64(len(p.Revoked)+len(p.ServeOnly))
+}
 
 func (p *Policy) Code(c *coding.Coder) {
 	standing := p.Standing
