@@ -27,6 +27,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [backlog-eats-reserve](backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
 | [backlogs-outgrow-worker](backlogs-outgrow-worker.md) | Chains that waited for a turn kept their entries. |
 | [backlogs-use-up-descriptors](backlogs-use-up-descriptors.md) | Backlogs used up a worker's descriptors. |
+| [backup-crawls-after-delay-rises](backup-crawls-after-delay-rises.md) | A backup crawled once the round trip had risen. |
 | [backup-drops-error](backup-drops-error.md) | A backup could take a refusal for its last page. |
 | [backup-goes-astray](backup-goes-astray.md) | A backup was reported, and was not where it had been sent. |
 | [backup-mixes-states](backup-mixes-states.md) | A backup mixed pages of several states. |
@@ -105,6 +106,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [election-restarts-table-copy](election-restarts-table-copy.md) | Writing the table's copy to the archive starts again at each election. |
 | [elections-restart-reading](elections-restart-reading.md) | Frequent elections kept a large copy from ever counting. |
 | [elections-restart-wait](elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
+| [emptied-volume-is-called-unmounted](emptied-volume-is-called-unmounted.md) | An emptied volume was called unmounted. |
 | [empty-fallback-ends-the-search](empty-fallback-ends-the-search.md) | A fallback that named nobody could end the search. |
 | [empty-folders-answer-nobody](empty-folders-answer-nobody.md) | A restart on empty folders founded a new index that said nobody has anything. |
 | [empty-lines-escape-header-limit](empty-lines-escape-header-limit.md) | Empty lines before a request escaped the limits on headers. |
@@ -362,6 +364,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [replace-leaves-two-members](replace-leaves-two-members.md) | One death during `catalog replace` stopped the catalog. |
 | [replace-receipt-hides-skip](replace-receipt-hides-skip.md) | `Wait` confirmed a replacement that the index had skipped. |
 | [replace-withdraws](replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
+| [replaced-node-holds-upgrade](replaced-node-holds-upgrade.md) | A replaced node held an upgrade for good. |
 | [replaced-nodes-vouch](replaced-nodes-vouch.md) | Nodes that had been replaced vouched for a catalog that was rolled back. |
 | [replacement-blocks-takedowns](replacement-blocks-takedowns.md) | A spare in a dead group stopped takedowns in every group. |
 | [replacing-a-worker-forgets-the-hung-one](replacing-a-worker-forgets-the-hung-one.md) | go-libipni's private reader says "nobody" if a worker's URL hangs behind a firewall, or hangs while another worker is replaced under a new name. |

@@ -27,14 +27,13 @@ func (v *volumes) mark(root *os.Root) error {
 	if at := v.lookedAt.Load(); at != nil && time.Since(*at) < lookEvery {
 		return nil
 	}
-	own, err := root.Stat(".")
-	entries, listErr := fs.ReadDir(root.FS(), ".")
-	if err := errors.Join(err, listErr); err != nil {
+	entries, err := fs.ReadDir(root.FS(), ".")
+	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
 		top := entry.Name()
-		if info, err := root.Lstat(top); err != nil || !info.IsDir() || deviceOf(info) == deviceOf(own) || isThere(root, volumeNote(top)) {
+		if !isMounted(root, top) || isThere(root, volumeNote(top)) {
 			continue
 		}
 		if touch(root, path.Join(top, keepFile)) != nil { // A volume that takes no writes must not stop those to another.
@@ -50,10 +49,16 @@ func (v *volumes) mark(root *os.Root) error {
 
 // checkVolume fails if a top-level folder is the bare mount point of a volume.
 func checkVolume(root *os.Root, top string) error {
-	if isThere(root, volumeNote(top)) && !isThere(root, path.Join(top, keepFile)) {
+	if isThere(root, volumeNote(top)) && !isThere(root, path.Join(top, keepFile)) && !isMounted(root, top) {
 		return fmt.Errorf("%s is a volume of its own, and is not mounted here: mount it or, if it has been moved or replaced, create a file %s there", path.Join(root.Name(), top), keepFile)
 	}
 	return nil
+}
+
+func isMounted(root *os.Root, top string) bool {
+	own, ownErr := root.Stat(".")
+	info, err := root.Lstat(top)
+	return errors.Join(ownErr, err) == nil && info.IsDir() && deviceOf(info) != deviceOf(own)
 }
 
 func deviceOf(info fs.FileInfo) any { return info.Sys().(*syscall.Stat_t).Dev }

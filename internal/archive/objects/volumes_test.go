@@ -29,6 +29,8 @@ func TestTheBareMountPointOfAnInnerVolumeIsNeitherReadNorWritten(t *testing.T) {
 	check(t, store.Create(t.Context(), "log/1", nil))
 	wantList(t, store, "table/")
 	check(t, store.Create(t.Context(), "table/a/1", nil))
+	check(t, os.Remove(filepath.Join(inner, ".keep"))) // as when it is emptied
+	check(t, store.Create(t.Context(), "table/a/2", nil))
 	check(t, syscall.Unmount(inner, 0))
 
 	store = open(t, "file://"+dir)

@@ -110,7 +110,8 @@ func (r *Roster) Tick() {
 	}
 	for _, g := range r.groups {
 		for _, node := range g.Nodes {
-			if !r.log.InMap(node.Name) { // It may have lost its place because it hangs.
+			// It may have lost its place because it hangs. Before version 8, the next leader would take it for a spare, and await it for good.
+			if !r.log.InMap(node.Name) && r.log.Rules >= version.Eighth {
 				r.known[node.Name] = spare{heardAt: r.log.Now(), retired: true}
 			}
 		}

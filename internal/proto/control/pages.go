@@ -135,7 +135,9 @@ func (p *Pages) ask(first []byte, tries int, done func(Page, error)) {
 
 // resize follows a page that took so long.
 func (p *Pages) resize(took time.Duration) {
-	p.quickest = min(p.quickest, took)
+	if p.quickest = min(p.quickest, took); p.size == smallestPage { // The round trip may have risen.
+		p.quickest = took
+	}
 	if p.size > 0 {
 		fitting := p.size * uint64(pageTime) / uint64(max(took-p.quickest, pageTime/4))
 		p.size = min(max(fitting, smallestPage), largestPage)

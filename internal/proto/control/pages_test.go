@@ -24,6 +24,7 @@ type pagingLeader struct {
 	released bool
 	// firstDelay is added to the time of each reply with a first page. Only one of them can time out.
 	firstDelay     time.Duration
+	delay          time.Duration
 	bytesPerSecond int
 	state          TableState
 	busyUntil      time.Duration
@@ -60,7 +61,7 @@ func (l *pagingLeader) Receive(m loop.Message) {
 	}
 	l.sent += len(reply.Body)
 	l.busyUntil = max(l.busyUntil, l.env.Now()) + time.Duration(len(reply.Body))*time.Second/time.Duration(l.bytesPerSecond)
-	l.env.After(l.busyUntil-l.env.Now()+delay, func() { l.env.Send(m.From, loop.Control, reply.Payload()) })
+	l.env.After(l.busyUntil-l.env.Now()+delay+l.delay, func() { l.env.Send(m.From, loop.Control, reply.Payload()) })
 }
 
 type pagingClient struct{ *Client }
@@ -129,5 +130,12 @@ func TestPagesFitASlowLink(t *testing.T) {
 				t.Errorf("it has read %v of %d bytes that were sent, and ended with %v", states, l.sent, err)
 			}
 		})
+	}
+}
+
+func TestPagesGrowAgainAfterTheRoundTripHasRisen(t *testing.T) {
+	l, pages := &pagingLeader{bytesPerSecond: 1 << 30}, 0
+	if _, err := readTable(t, l, func(int) { l.delay, pages = 300*time.Millisecond, pages+1 }); err != nil || pages > 20 {
+		t.Errorf("it took %d pages, and ended with %v", pages, err)
 	}
 }
