@@ -41,9 +41,9 @@ func hosted(t *testing.T, c *chain, signed schema.Advertisement) string {
 	if localNetwork(t).Client(newIdentity(2).id).RestoreBorders(ad); ad.Verify() != nil {
 		return "invalid"
 	} else if ad.Extended != nil {
-		return fmt.Sprint(ad.Extended.Providers[0].Addrs, ad.Extended.Providers[0].Metadata)
+		return fmt.Sprintf("%v %x", ad.Extended.Providers[0].Addrs, ad.Extended.Providers[0].Metadata)
 	}
-	return fmt.Sprint(ad.Addrs, ad.Metadata)
+	return fmt.Sprintf("%v %x", ad.Addrs, ad.Metadata)
 }
 
 func TestAHostMovesNoBorderBetweenSignedFields(t *testing.T) {
@@ -51,6 +51,7 @@ func TestAHostMovesNoBorderBetweenSignedFields(t *testing.T) {
 	for name, shape := range map[string]edit{
 		"addition":     func(*schema.Advertisement) {},
 		"private code": func(ad *schema.Advertisement) { ad.Metadata = []byte("\x80\x80\xf8\x01x") },
+		"HTTP's code":  func(ad *schema.Advertisement) { ad.Metadata = []byte("\xe0\x03") },
 		"removal":      func(ad *schema.Advertisement) { ad.IsRm, ad.Metadata = true, nil },
 		"new address":  func(ad *schema.Advertisement) { ad.Entries, ad.Metadata = schema.NoEntries, nil },
 		"extended": func(ad *schema.Advertisement) {
@@ -81,12 +82,13 @@ func TestAHostMovesNoBorderBetweenSignedFields(t *testing.T) {
 
 func TestAHostedAdvertisementThatIsNotWellFormedKeepsItsFields(t *testing.T) {
 	c := newChain(cid.DagJSON)
-	for _, addrs := range [][]string{nil, {"/ip4/8.8.8.8/tcp/400", "junk"}, {"/dns4/dns/tcp/1"}, {"/ip6zone/a/ip6/2001:db8::1/tcp/1"}, {"/dns4/a.example/https/http-path/p"}} {
+	for _, addrs := range [][]string{nil, {"/ip4/8.8.8.8/tcp/400", "junk"}, {"/dns4/dns/tcp/1"}, {"/dns4/a.example/tcp/1", "/p2p-circuit"},
+		{"/ip6zone/a/ip6/2001:db8::1/tcp/1"}, {"/dns4/a.example/https/http-path/p"}} {
 		for _, metadata := range []string{"m", "1", "café", "\x80\x12"} {
 			ad := c.draft()
 			ad.Addresses, ad.Metadata = addrs, []byte(metadata)
 			check(ad.Sign(c.key))
-			if own, got := c.decode(ad), hosted(t, c, ad); got != fmt.Sprint(own.Addrs, own.Metadata) {
+			if own, got := c.decode(ad), hosted(t, c, ad); got != fmt.Sprintf("%v %x", own.Addrs, own.Metadata) {
 				t.Errorf("%q and %q read as %s", addrs, metadata, got)
 			}
 		}
