@@ -329,3 +329,4 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [what-a-reader-cannot-know](what-a-reader-cannot-know.md) | Why a reader cannot always tell a stopped copy or a `--same-index` restore, and why a relay can tell a group. | |
 | [copy-repairs](copy-repairs.md) | A local copy repairs small gaps, and starts over for large ones. | |
 | [transfers-on-narrow-links](transfers-on-narrow-links.md) | Only silence times a request out, so a transfer that moves finishes on any link. | |
+| [a-workers-budget](a-workers-budget.md) | A worker's memory and connections are shares of its real limits, taken before use. Each chain still costs about 60 kB. | |
