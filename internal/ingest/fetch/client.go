@@ -131,7 +131,7 @@ func fetch[T any](ctx context.Context, c *Client, first *candidate, search bool,
 }
 
 // race runs f at several addresses at once, so that any number of dead ones cost one time-out.
-// It returns the first value and where it came from, or else the last address's error, and any ErrLocal that no stranger could have caused.
+// It returns the first value and where it came from, or else the last address's error, and any ErrLocal. For a block, that is only one which no address could have caused.
 func race[T any](ctx context.Context, c *Client, among []*candidate, search bool, f fetcher[T]) (value T, from *candidate, last, own error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -141,7 +141,7 @@ func race[T any](ctx context.Context, c *Client, among []*candidate, search bool
 		wg.Go(func() {
 			if got, err := fallBack(ctx, c, a, search, f); err == nil {
 				won.Do(func() { value, from = got, a; cancel() })
-			} else if errors.Is(err, ErrLocal) && (!c.isStranger(a) || isSurelyLocal(err)) {
+			} else if errors.Is(err, ErrLocal) && (search || isSurelyLocal(err)) {
 				failedHere.Do(func() { own = err })
 			} else if i == len(among)-1 {
 				last = err

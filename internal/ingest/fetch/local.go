@@ -35,6 +35,22 @@ func isSurelyLocal(err error) bool {
 	return is && !e.byAddress
 }
 
+// unlessByAddress takes the blame for err off the worker, if an address that has never served the chain can have caused it.
+// Or else announcing such an address would keep a publisher from ever being silent, forgotten or believed.
+func (a *candidate) unlessByAddress(err error) error {
+	e, is := errors.AsType[*localError](err)
+	if !is || !e.byAddress {
+		return err
+	}
+	c := a.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slices.Contains(c.inUse, a) || slices.Contains(c.copies, a) {
+		return err
+	}
+	return e.kind
+}
+
 func (e *localError) Error() string   { return fmt.Sprintf("%v: %.300s", ErrLocal, e.why) }
 func (e *localError) Unwrap() []error { return []error{ErrLocal, e.kind} }
 
@@ -47,7 +63,7 @@ func isShortage(err error) bool {
 
 // shortage returns the ErrLocal for one.
 func (n *Network) shortage(err error) error {
-	e := local(ErrUnreachable, err.Error())
+	e := local(failure(ErrUnreachable, err), err.Error())
 	if e.byAddress = errors.Is(err, syscall.EADDRNOTAVAIL); !e.byAddress {
 		n.web.CloseIdleConnections() // or they would keep it up
 	}

@@ -23,6 +23,37 @@ func failingDials(n *Network, err error) {
 	n.web = n.httpClient(func(context.Context, string, string) (net.Conn, error) { return nil, err })
 }
 
+// inUseAt returns a client of a publisher that has served its chain at an address.
+func inUseAt(n *Network, addr string) *Client {
+	c := n.Client(newChain(cid.DagJSON).id)
+	c.Recall(multiaddr.StringCast(addr))
+	return c
+}
+
+func TestAnAddressThatNeverServedMakesNoFailureTheWorkersOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 2)
+		noIPv6 := &Network{timeout: defaultTimeout}
+		failingDials(noIPv6, syscall.EADDRNOTAVAIL)
+		announced := s.candidates[1]
+		to := must(announced.web())
+		announced.named, announced.web = true, func() (route, error) { return route{noIPv6.web, to.root}, nil }
+		if s.wantAbsence(ErrMissing); !s.MayFork(t.Context(), c.head, true) {
+			t.Error("the only address that has served may not fork")
+		}
+		s.set(0, down)
+		if _, err := s.Head(t.Context(), cid.Undef); errors.Is(err, ErrLocal) {
+			t.Errorf("the publisher is not silent: %v", err)
+		}
+		s.network.web = noIPv6.web
+		if _, err := s.network.Client(c.id, s.addrs[1]).Head(t.Context(), cid.Undef); err == nil || errors.Is(err, ErrLocal) {
+			t.Errorf("one that is announced only there would never be forgotten: %v", err)
+		}
+	})
+}
+
 func TestOnlyAShortageIsTheWorkersOwnFailure(t *testing.T) {
 	for errno, ours := range map[syscall.Errno]bool{
 		syscall.EMFILE: true, syscall.ENFILE: true, syscall.EADDRNOTAVAIL: true, syscall.ENOBUFS: true, syscall.ENOMEM: true,
@@ -31,7 +62,7 @@ func TestOnlyAShortageIsTheWorkersOwnFailure(t *testing.T) {
 		for _, addr := range []string{"/ip4/192.0.2.1/tcp/80/http", "/ip4/192.0.2.1/tcp/443/https"} {
 			n := NewNetwork(Options{})
 			failingDials(n, &net.OpError{Op: "dial", Err: os.NewSyscallError("socket", errno)})
-			_, err := n.Client(newChain(cid.DagJSON).id, multiaddr.StringCast(addr)).Head(t.Context(), cid.Undef)
+			_, err := inUseAt(n, addr).Head(t.Context(), cid.Undef)
 			if n.Close(); errors.Is(err, ErrLocal) != ours || !errors.Is(err, ErrUnreachable) {
 				t.Errorf("%v at %s: %v", errno, addr, err)
 			}
@@ -47,7 +78,7 @@ func TestANameThatFailsIsThePublishersFaultOnlyIfAnotherResolves(t *testing.T) {
 		if witness != "" {
 			n.names.witness.Store(&witness)
 		}
-		_, err := n.Client(newChain(cid.DagJSON).id, multiaddr.StringCast("/dns4/p.invalid/tcp/80/http")).Head(t.Context(), cid.Undef)
+		_, err := inUseAt(n, "/dns4/p.invalid/tcp/80/http").Head(t.Context(), cid.Undef)
 		if n.Close(); errors.Is(err, ErrLocal) != ours || !errors.Is(err, ErrUnreachable) {
 			t.Errorf("with the witness %q: %v", witness, err)
 		}

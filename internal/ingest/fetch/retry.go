@@ -138,6 +138,7 @@ func (a *candidate) send(ctx context.Context, r request, wait time.Duration, pro
 	got, err := a.blameResolver(ctx, func(ctx context.Context) (body, error) {
 		return n.send(ctx, r, wait, func() { started(); progress() })
 	})
+	err = a.unlessByAddress(err)
 	a.measure(ctx, took, err)
 	return got, err
 }
