@@ -21,27 +21,45 @@ var (
 	errNotRouter = errors.New("not a router's answer")
 )
 
-// heldBytes is an io.Writer that takes memory for what it is given.
+// heldBytes is the memory that a request has taken for the routers' answers.
 type heldBytes struct {
 	conn *web.Conn
 	size int
 }
 
-func (h *heldBytes) Write(p []byte) (int, error) {
-	if !h.conn.TryHold(heldCopies * len(p)) {
-		return 0, errNoMemory
+func (h *heldBytes) hold(read int) bool {
+	if !h.conn.TryHold(heldCopies * read) {
+		return false
 	}
-	h.size += heldCopies * len(p)
-	return len(p), nil
+	h.size += heldCopies * read
+	return true
 }
 
 func (h *heldBytes) release() { h.conn.Hold(-h.size) }
 
+// An answerStart keeps what is read of a body. It repeats its first error, since json.Decoder.More drops one and reads on.
+type answerStart struct {
+	body io.Reader
+	hold func(read int) bool
+	kept bytes.Buffer
+	err  error
+}
+
+func (s *answerStart) Read(p []byte) (n int, _ error) {
+	if s.err != nil {
+		return 0, s.err
+	}
+	if n, s.err = s.body.Read(p); n > 0 && !s.hold(n) {
+		n, s.err = 0, errNoMemory
+	}
+	s.kept.Write(p[:n])
+	return n, s.err
+}
+
 // readAnswer reads as much of a body as its verdict needs. A router may stream its records, so the first must not wait for more.
 func (x *exchange) readAnswer(body io.Reader, contentType string, held *heldBytes) routerReply {
-	var start bytes.Buffer
-	source, alone := io.TeeReader(body, io.MultiWriter(held, &start)), len(x.server.Fallback.bases) == 1
-	v, err := judge(source, contentType, alone)
+	start, alone := &answerStart{body: body, hold: held.hold}, len(x.server.Fallback.bases) == 1
+	v, err := judge(start, contentType, alone)
 	if _, malformed := errors.AsType[*json.SyntaxError](err); malformed && alone { // which no reader takes for an empty answer
 		v, err = named, nil
 	}
@@ -53,9 +71,9 @@ func (x *exchange) readAnswer(body io.Reader, contentType string, held *heldByte
 	case err != nil:
 		return failedReply(broken, http.StatusBadGateway, cutAnswer)
 	}
-	r := routerReply{verdict: v, outcome: answered, response: response{status: http.StatusOK, contentType: contentType}, rest: &start}
+	r := routerReply{verdict: v, outcome: answered, response: response{status: http.StatusOK, contentType: contentType}, rest: &start.kept}
 	if v == named {
-		r.rest = io.MultiReader(&start, body)
+		r.rest = io.MultiReader(&start.kept, body)
 	}
 	if x.server.PublicAddrs && contentType != ipnsType {
 		r.rest = newAddrFilter(r.rest)
