@@ -92,7 +92,7 @@ func judge(body io.Reader, contentType string, anyRecord bool) (verdict, error) 
 	j := judgement{decoder: json.NewDecoder(body), anyRecord: anyRecord, verdict: lacking}
 	var err error
 	if contentType == ndjsonType {
-		err = j.records(false)
+		err = j.each(func() error { return j.record(false) })
 	} else {
 		err = j.lists()
 	}
@@ -116,51 +116,83 @@ type judgement struct {
 
 // lists reads an object. One that has fields, and neither has a list of records nor names a peer itself, is an error in another form.
 func (j *judgement) lists() error {
-	if first, err := j.decoder.Token(); err != nil {
-		return err
-	} else if first != json.Delim('{') {
-		return errNotRouter
-	}
-	hasList := !j.decoder.More()
 	var own routerRecord
-	for j.decoder.More() {
-		key, err := j.decoder.Token()
-		name, _ := key.(string)
-		isKey := func(list string) bool { return strings.EqualFold(name, list) } // as Go's decoders match it
-		if slices.ContainsFunc([]string{"Providers", "Peers", "MultihashResults"}, isKey) {
-			hasList, err = true, j.list()
-		} else if name == "ID" {
-			err = j.decoder.Decode(&own.ID)
-		} else if err == nil {
-			err = j.decoder.Decode(new(json.RawMessage))
-		}
-		if err != nil || j.verdict == named {
+	var hasField, hasList bool
+	opened, err := j.within('{', func() error {
+		name, err := j.fieldName()
+		switch hasField = true; {
+		case err != nil:
 			return err
+		case name == "providers" || name == "peers":
+			hasList = true
+			return j.list(j.listedRecord)
+		case name == "multihashresults":
+			hasList = true
+			return j.list(j.result)
+		case name == "id":
+			return j.decoder.Decode(&own.ID)
 		}
-	}
-	if _, err := j.decoder.Token(); err != nil || hasList {
+		return j.skip()
+	})
+	switch {
+	case err != nil || hasList || opened && !hasField:
 		return err
-	}
-	if !own.namesPeer() {
+	case !own.namesPeer():
 		return errNotRouter
 	}
 	j.verdict = named
 	return nil
 }
 
-// list reads an array of records, or null.
-func (j *judgement) list() error {
-	if first, err := j.decoder.Token(); err != nil || first == nil {
-		return err
-	} else if first != json.Delim('[') {
-		return errNotRouter
-	}
-	if err := j.records(true); err != nil || j.verdict == named {
-		return err
-	}
-	_, err := j.decoder.Token()
+// result reads one of IPNI's MultihashResults record by record, since it may be the whole answer.
+func (j *judgement) result() error {
+	_, err := j.within('{', func() error {
+		if name, err := j.fieldName(); err != nil {
+			return err
+		} else if name == "providerresults" {
+			return j.list(j.listedRecord)
+		}
+		return j.skip()
+	})
 	return err
 }
+
+func (j *judgement) list(item func() error) error {
+	_, err := j.within('[', item)
+	return err
+}
+
+// within reads null, or else an object or array part by part, until the search has ended.
+func (j *judgement) within(open json.Delim, part func() error) (opened bool, _ error) {
+	if first, err := j.decoder.Token(); err != nil || first == nil {
+		return false, err
+	} else if first != open {
+		return false, errNotRouter
+	}
+	if err := j.each(part); err != nil || j.verdict == named {
+		return true, err
+	}
+	_, err := j.decoder.Token()
+	return true, err
+}
+
+func (j *judgement) each(part func() error) error {
+	for j.verdict != named && j.decoder.More() {
+		if err := part(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fieldName reads one in lower case, since Go's decoders match any.
+func (j *judgement) fieldName() (string, error) {
+	key, err := j.decoder.Token()
+	name, _ := key.(string)
+	return strings.ToLower(name), err
+}
+
+func (j *judgement) skip() error { return j.decoder.Decode(new(json.RawMessage)) }
 
 // A routerRecord has what any of the paths' records says of whom it names.
 type routerRecord struct {
@@ -177,25 +209,25 @@ func (r *routerRecord) namesPeer() bool {
 	return err == nil || r.Provider.namesPeer() || slices.ContainsFunc(r.ProviderResults, (*routerRecord).namesPeer)
 }
 
-// records reads those of a list, or the lines of NDJSON, where an error may stand in a record's place.
-func (j *judgement) records(listed bool) error {
-	for j.verdict != named && j.decoder.More() {
-		var raw json.RawMessage
-		if err := j.decoder.Decode(&raw); err != nil {
-			return err
-		}
-		var r routerRecord
-		_ = json.Unmarshal(raw, &r) // A field of another type stays empty.
-		switch {
-		case r.namesPeer():
-			j.verdict = named
-		case !listed && r.Schema == "" && r.Provider == nil && string(raw) != "{}":
-			return errNotRouter
-		case j.anyRecord:
-			j.verdict = named
-		default:
-			j.verdict = unnamed
-		}
+func (j *judgement) listedRecord() error { return j.record(true) }
+
+// record reads an item of a list, or a line of NDJSON, where an error may stand in a record's place.
+func (j *judgement) record(listed bool) error {
+	var raw json.RawMessage
+	if err := j.decoder.Decode(&raw); err != nil {
+		return err
+	}
+	var r routerRecord
+	_ = json.Unmarshal(raw, &r) // A field of another type stays empty.
+	switch {
+	case r.namesPeer():
+		j.verdict = named
+	case !listed && r.Schema == "" && r.Provider == nil && string(raw) != "{}":
+		return errNotRouter
+	case j.anyRecord:
+		j.verdict = named
+	default:
+		j.verdict = unnamed
 	}
 	return nil
 }

@@ -30,3 +30,19 @@ func TestAnAnswerThatFindsNoMemoryIsNeverJudgedByWhatIsLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestALongAnswerIsHeldOnlyUpToItsFirstRecord(t *testing.T) {
+	for _, form := range answersNamingBob {
+		record, between := fmt.Sprintf(form.record, bob), ","
+		if form.contentType == ndjsonType {
+			between = "\n"
+		}
+		for _, alone := range []bool{false, true} {
+			body := form.before + strings.Repeat(record+between, 10_000) + record + form.after
+			start := &answerStart{body: strings.NewReader(body), hold: func(int) bool { return true }}
+			if v, err := judge(start, form.contentType, alone); v != named || err != nil || start.kept.Len() > fallbackPart {
+				t.Errorf("%s%s: the verdict is %d, %v, after %d bytes", form.before, record, v, err, start.kept.Len())
+			}
+		}
+	}
+}
