@@ -212,3 +212,35 @@ func TestAReaderWithinItsLimitsMayTurnToAnotherServer(t *testing.T) {
 		})
 	}
 }
+
+func TestWithoutAKeyASequelGoesFirstAndShutsOutNobody(t *testing.T) {
+	for _, crowd := range []int{1, 50} {
+		for _, floodsSequels := range []bool{false, true} {
+			if floodsSequels && crowd > 1 {
+				continue // So many addresses take the whole cap with any kind of request.
+			}
+			accounts, now := NewAccounts(), time.Now()
+			accounts.Follow(index.Readers{KeylessCap: 20}, now)
+			keyless, _ := accounts.Identify("")
+			flood, refusals := make([]admission.Reader, crowd), 0
+			asker := &flood[0]
+			if floodsSequels {
+				asker = new(admission.Reader)
+			}
+			for ms := range 20_000 {
+				now = now.Add(time.Millisecond)
+				for i := range flood {
+					keyless.Admit(1, Size{Sequel: floodsSequels}, &flood[i], now)
+				}
+				if ms%250 != 249 {
+					continue
+				}
+				if over, _ := keyless.Admit(1, Size{Sequel: !floodsSequels}, asker, now); over == 0 {
+					refusals = 0
+				} else if refusals++; refusals > 1 {
+					t.Fatalf("%d addresses flood (sequels: %t), and the other kind is refused twice running after %d ms", crowd, floodsSequels, ms)
+				}
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	upkeepAtLeast, upkeepPerLookup = 10 * time.Millisecond, 10 * time.Microsecond
 	// openingsPastCap is how many requests a second a relay may have opened past its cap. Each of its gateways asks for records once a second.
 	openingsPastCap = 1000
+	// SequelPause is the time between two tries of a sequel.
+	SequelPause = 250 * time.Millisecond
 )
 
 // An Account is one key in one server, or all readers without one. It is safe for concurrent use.
@@ -47,10 +50,12 @@ type Account struct {
 	// drawn has what each address has had of a cap that many share, since drawnSince.
 	drawn      map[*admission.Reader]float64
 	drawnSince time.Time
+	// yielding has until when an address's new lookups leave the cap to a sequel that waits. nil stands for every address.
+	yielding map[*admission.Reader]time.Time
 }
 
 func newAccount(id index.ReaderID, name string) *Account {
-	return &Account{id: id, name: name, share: admission.NewAssuredNetwork(), drawn: map[*admission.Reader]float64{}}
+	return &Account{id: id, name: name, share: admission.NewAssuredNetwork(), drawn: map[*admission.Reader]float64{}, yielding: map[*admission.Reader]time.Time{}}
 }
 
 // Ended reports whether its readers must be turned away, although they were let in before.
@@ -68,6 +73,8 @@ type Size struct {
 	Wide bool
 	// Extra is how many more lookups it takes of a cap.
 	Extra int
+	// Sequel is set for a request that completes a lookup already answered, and is tried until it is within the cap.
+	Sequel bool
 }
 
 // Count adds lookups to the operator's list, and to the rate by which servers share the limits.
@@ -84,7 +91,7 @@ func (a *Account) Admit(lookups int, size Size, network *admission.Reader, now t
 	defer a.mu.Unlock()
 	if ceiling > 0 {
 		a.extra += uint64(lookups * size.Extra)
-		n = a.withinCap(n, float64(1+size.Extra), ceiling, network, now)
+		n = a.withinCap(n, float64(1+size.Extra), size.Sequel, ceiling, network, now)
 	}
 	if floor *= floorMargin; floor > 0 && n > 0 && !size.Wide {
 		a.floorTokens.fillPart(a.part(floor), floor, now)
@@ -102,7 +109,7 @@ func (a *Account) AdmitExtra(size Size, network *admission.Reader, now time.Time
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.extra += uint64(size.Extra)
-	return a.withinCap(1, float64(size.Extra), ceiling, network, now) > 0
+	return a.withinCap(1, float64(size.Extra), false, ceiling, network, now) > 0
 }
 
 // MayOpenPastCap reports whether an encapsulated request that is past the cap may still be opened, since it may be no lookup.
@@ -138,12 +145,32 @@ func (a *Account) part(limit float64) float64 {
 	return max(limit-a.others, limit*a.rate/(a.rate+a.others))
 }
 
-// withinCap takes tokens for as many of n lookups as it can, and needs mu. It leaves no debt, which would shut out those who ask next.
+// withinCap returns how many of n lookups are within the cap, and needs mu. New lookups leave its tokens to a sequel that waits.
+// Other addresses' do so only if none is left, so a stranger's flood of sequels shuts out nobody.
+func (a *Account) withinCap(n, each float64, sequel bool, ceiling float64, network *admission.Reader, now time.Time) float64 {
+	if now.Sub(a.drawnSince) > time.Second {
+		clear(a.drawn)
+		maps.DeleteFunc(a.yielding, func(_ *admission.Reader, until time.Time) bool { return now.After(until) })
+		a.drawnSince = now
+	}
+	if !sequel && (now.Before(a.yielding[network]) || now.Before(a.yielding[nil])) {
+		return 0
+	}
+	if n = a.spendCap(n, each, ceiling, network, now); n == 0 && sequel {
+		if a.capTokens.tokens <= 0 {
+			network = nil
+		}
+		a.yielding[network] = now.Add(2 * SequelPause)
+	}
+	return n
+}
+
+// spendCap takes tokens for as many of n lookups as it can, and needs mu. It leaves no debt, which would shut out those who ask next.
 // So each takes at most half a second's tokens, or it could never have enough.
 //
 // Strangers share the cap of the readers without a key, so an address must leave half as many tokens as it has
 // taken in this second. One that floods then leaves some for all that ask less.
-func (a *Account) withinCap(n, each, ceiling float64, network *admission.Reader, now time.Time) float64 {
+func (a *Account) spendCap(n, each, ceiling float64, network *admission.Reader, now time.Time) float64 {
 	part := a.part(ceiling)
 	each = max(min(each, part/2), 1)
 	if a.id != 0 {
@@ -151,10 +178,6 @@ func (a *Account) withinCap(n, each, ceiling float64, network *admission.Reader,
 		return a.capTokens.spend(n, each, a.capTokens.tokens)
 	}
 	a.capTokens.fill(part, part, now)
-	if now.Sub(a.drawnSince) > time.Second {
-		clear(a.drawn)
-		a.drawnSince = now
-	}
 	if n = a.capTokens.spend(n, each, (2*a.capTokens.tokens-a.drawn[network])/3); n > 0 {
 		a.drawn[network] += n * each
 	}

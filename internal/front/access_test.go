@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -230,4 +231,29 @@ func TestWideLookupsTakeMoreOfACap(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestPastACapMetadataGoesBeforeNewLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		token, _ := keyed(c, 0, 2)
+		n := c.nodes[0]
+		flooding, stop := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			for ; flooding.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				samples["GET "+encryptedPath][0].answered(n, n.url, token)
+			}
+		})
+		time.Sleep(3*time.Second + 25*time.Millisecond)
+		for range 5 {
+			began := time.Now()
+			if !samples["GET "+metadataPath][0].answered(n, n.url, token) || time.Since(began) > time.Second {
+				t.Errorf("a request was refused or put off, for %v", time.Since(began))
+			}
+		}
+		stop()
+		readers.Wait()
+		time.Sleep(time.Minute)
+	})
 }

@@ -123,7 +123,9 @@ func (x *exchange) prepare() *admission.Job {
 		x.server.prefixes.note(bits, x.encapsulated, x.server.keys(), x.Arrived)
 	}
 	if x.account != nil && !x.encapsulated { // An encapsulated request was graded before it was opened.
-		x.overCap = grade(x.account, &x.Ticket, len(x.Queries), x.server.sizeOf(bits))
+		size := x.server.sizeOf(bits)
+		size.Sequel = len(x.Queries) == 1 && x.Queries[0].ByAlias
+		x.overCap = grade(x.account, &x.Ticket, len(x.Queries), size)
 	}
 	if x.account != nil {
 		x.account.Count(len(x.Queries))

@@ -35,7 +35,7 @@ const (
 	noGroup  = "A group of nodes that may hold this content's metadata is out of reach.\n"
 
 	// The reader takes a refusal of /metadata for a removal. So that request is tried again after each metadataPause, until metadataTimeout.
-	metadataTimeout, metadataPause = forward.AliasTimeout, 250 * time.Millisecond
+	metadataTimeout, metadataPause = forward.AliasTimeout, access.SequelPause
 
 	// maxHashText is longer than a second hash in any base but 2. Decoding base58 takes quadratic time.
 	maxHashText = 128
