@@ -57,6 +57,13 @@ func TestTwoSpellingsOfAProxysVariableMustAgree(t *testing.T) {
 		{"NO_PROXY", "index.invalid", "localhost", false},
 		{"NO_PROXY", "index.invalid", "", false},
 		{"NO_PROXY", "localhost", "localhost", true},
+		{"NO_PROXY", "a.invalid,b.invalid", "B.invalid, a.invalid,", true},
+		{"NO_PROXY", "a.invalid", "localhost,127.0.0.1,::1,a.invalid", true},
+		{"NO_PROXY", "a.invalid,b.invalid", "a.invalid", false},
+		{"HTTPS_PROXY", "http://own.invalid:3128/", "OWN.invalid:3128", true},
+		{"HTTPS_PROXY", "socks5://own.invalid", "socks5h://own.invalid", true},
+		{"HTTPS_PROXY", "http://own.invalid:3128", "http://own.invalid:3129", false},
+		{"HTTPS_PROXY", "http://a:b@own.invalid", "http://a:c@own.invalid", false},
 		{"HTTPS_PROXY", "", "socks5h://own.invalid", true},
 	} {
 		t.Run(test.name, func(t *testing.T) {

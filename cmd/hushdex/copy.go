@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/logqueue"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // defaultCopyCacheSize is small, since a copy shares its machine with the programs that use it.
@@ -73,6 +74,7 @@ func runCopy(cmd *cobra.Command, o localcopy.Options, cache cacheSize, listen st
 	if process.IsEveryAddress(listen) && o.URL == "" {
 		return fmt.Errorf("--listen %s is every address of this machine: give the one that readers use with --url", listen)
 	}
+	o.ListenHost = web.HostOf("//" + listen)
 	c, err := openCopy(cmd.Context(), o, cache)
 	if err != nil {
 		return err

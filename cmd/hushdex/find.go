@@ -91,6 +91,7 @@ func (f *indexFlags) add(cmd *cobra.Command, alternatives ...string) {
 	flags.DurationVar(&f.options.Timeout, "timeout", 0, "give up on a lookup after this long (default: 5s, and up to 1m while answers are arriving slowly)")
 	flags.StringSliceVar(&f.options.Relays, "relay", nil,
 		"`URL` of an Oblivious HTTP relay, which hides from the index who asks; give several to survive the loss of one; the index is then never contacted")
+	cli.RefuseEmptyList(flags, "relay")
 	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked; or "+bearer.TokenVariable+" on such an --index")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired(append([]string{"index", "relay"}, alternatives...)...)

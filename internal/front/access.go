@@ -18,7 +18,7 @@ var (
 	unauthorizedHead = newHead(http.StatusUnauthorized, web.TextType, "WWW-Authenticate", access.Challenge)
 	noKey            = response{unauthorizedHead, []byte("This index answers only readers with a key. Send its token as `Authorization: Bearer`.\n")}
 	unknownKey       = response{unauthorizedHead, []byte("This index does not know that key. It may have been revoked.\n")}
-	notForPages      = failure(http.StatusForbidden, "This copy has a reader's key, so it answers only web pages of its own machine, and only as localhost, an IP address or its --url.")
+	notForPages      = failure(http.StatusForbidden, "This copy has a reader's key, so it answers only web pages of its own machine, and to no public host name but that of its --url or --listen.")
 )
 
 // letIn finds out whose request it is, or answers it and returns false. The account is nil for one that is not counted.
@@ -26,7 +26,7 @@ var (
 // The list of readers comes with the shard map, which may be old until the server has been ready, so it takes no request before then.
 // Only in a cluster that had no list does it pass lookups on, which nodes refuse if one has since taken access away.
 func (s *Server) letIn(r *web.Request) (_ *access.Account, ok bool) {
-	if s.ownHost != "" && r.FromElsewhere(s.ownHost) {
+	if s.ownHosts != nil && r.FromElsewhere(s.ownHosts...) {
 		reject(r, notForPages)
 		return nil, false
 	}

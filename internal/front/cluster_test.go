@@ -159,7 +159,7 @@ func (c *testCluster) start(n *testNode, secure bool) *testNode {
 	}
 	n.Server = New(Config{
 		Name: fmt.Sprint(len(c.nodes)), Replica: own, Local: serve.New(local, queue, metrics), Queue: queue, Dial: n.dialMesh, TLS: c.secure, Metrics: metrics, Log: log,
-		Copy: n.keyedCopy, Keyed: n.keyedCopy,
+		Copy: n.keyedCopy, Keyed: n.keyedCopy, ListenHost: "copy.example",
 	})
 	config := n.Web()
 	config.Metrics = metrics

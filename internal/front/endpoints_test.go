@@ -185,3 +185,16 @@ func TestAKeyedCopyRefusesOtherSitesOnEveryEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyedCopyAnswersToTheNameThatItListensOn(t *testing.T) {
+	c := newEmptyCluster(t, index.IPNI)
+	request, _ := http.NewRequest(http.MethodGet, c.start(&testNode{keyedCopy: true}, false).url+lookup.LayoutPath, nil)
+	request.Host = "copy.example:7380"
+	response, err := c.client.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if response.Body.Close(); response.Header.Get(lookup.CopyHeader) == "" {
+		t.Errorf("the layout's request gets %s, %v", response.Status, response.Header)
+	}
+}

@@ -4,7 +4,6 @@
 package front
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -59,8 +58,10 @@ type Config struct {
 	// Copy tells readers that this is a local copy.
 	Copy bool
 	// Keyed says that the copy was made with a reader's key. It then refuses other sites' web pages, which have none.
-	Keyed   bool
-	Replica Replica
+	Keyed bool
+	// ListenHost is a name by which readers may reach a Keyed copy, besides that in URL.
+	ListenHost string
+	Replica    Replica
 	// Local answers from Replica.
 	Local *serve.Server
 	Queue *admission.Scheduler
@@ -82,8 +83,8 @@ type Server struct {
 	name, url string
 	ownZone   string
 	isCopy    bool
-	// ownHost is empty unless the server is Keyed.
-	ownHost      string
+	// ownHosts is nil unless the server is Keyed.
+	ownHosts     []string
 	replica      Replica
 	local        *serve.Server
 	queue        *admission.Scheduler
@@ -129,7 +130,7 @@ func New(c Config) *Server {
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
 	if c.Keyed {
-		s.ownHost = cmp.Or(web.HostOf(c.URL), "localhost")
+		s.ownHosts = []string{web.HostOf(c.URL), c.ListenHost}
 	}
 	if s.accounts = c.Accounts; s.accounts == nil {
 		s.accounts = access.NewAccounts()

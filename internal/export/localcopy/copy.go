@@ -57,6 +57,8 @@ type Options struct {
 	CacheBytes int64
 	// URL is where readers reach the listener, if not at its own address.
 	URL string
+	// ListenHost is the name or address that the listener was given.
+	ListenHost string
 	// Metrics gets the copy's own. The listener serves them to Audience.
 	Metrics  *prometheus.Registry
 	Audience process.Audience

@@ -30,7 +30,7 @@ func (c *Copy) serve(ctx context.Context, listener net.Listener) error {
 	var secret [32]byte // No relay should lead here, but the key of Oblivious HTTP must not be one that anyone can derive.
 	rand.Read(secret[:])
 	server := front.New(front.Config{
-		Name: c.self.Name, URL: c.self.URL, Copy: true, Keyed: c.Token != "", Replica: loneNode{c.mirror}, Local: local, Queue: queue, Metrics: c.Metrics, Log: c.Log,
+		Name: c.self.Name, URL: c.self.URL, Copy: true, Keyed: c.Token != "", ListenHost: c.ListenHost, Replica: loneNode{c.mirror}, Local: local, Queue: queue, Metrics: c.Metrics, Log: c.Log,
 		OHTTPSecrets: auth.Secrets{auth.FirstSet: secret},
 		Dial: func(context.Context, string, string) (net.Conn, error) {
 			return nil, errors.New("a copy passes no lookup on")

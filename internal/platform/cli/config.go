@@ -101,7 +101,7 @@ func valuesOf(flag *pflag.Flag, node *yaml.Node) (values []string, _ error) {
 	if itemised {
 		items = items[0].Content
 	}
-	if len(items) == 0 {
+	if _, neverEmpty := flag.Annotations[neverEmptyMark]; neverEmpty && len(items) == 0 {
 		return []string{""}, nil
 	}
 	for _, item := range items {

@@ -23,6 +23,8 @@ func newServer() *cobra.Command {
 	flags.StringSlice("catalog", []string{"default"}, "")
 	flags.StringArray("pin", nil, "")
 	flags.StringSlice("relay", nil, "`URL`")
+	flags.StringSlice("mirror", nil, "`URL`")
+	RefuseEmptyList(flags, "relay")
 	AddSettings(cmd)
 	return cmd
 }
@@ -136,7 +138,9 @@ func FuzzConfig(f *testing.F) {
 func TestAValueIsNotSplitOrRefusedNeedlessly(t *testing.T) {
 	for file, want := range map[string]string{
 		`pin: ["a,b"]`:        `pin=["a,b"]`,
-		`catalog: []`:         `catalog=[]`,
+		`catalog: []`:         ``,
+		`mirror: []`:          ``,
+		`pin: []`:             ``,
 		"zone: |\n  a\n":      "zone=a",
 		`{"zone": "a\/\\/b"}`: `zone=a/\/b`,
 	} {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
@@ -13,6 +14,14 @@ func IsURLList(flag *pflag.Flag) bool {
 	_, list := flag.Value.(pflag.SliceValue)
 	placeholder, _ := pflag.UnquoteUsage(flag)
 	return list && placeholder == "URL"
+}
+
+const neverEmptyMark = "never-empty"
+
+// RefuseEmptyList makes it an error for a file to give a flag an empty list, which otherwise sets nothing.
+// It is for a flag without which lookups would silently take a less private way.
+func RefuseEmptyList(flags *pflag.FlagSet, name string) {
+	cobra.CheckErr(flags.SetAnnotation(name, neverEmptyMark, []string{}))
 }
 
 // checkValue refuses a value that would mean something else than its writer expects, wherever it comes from.

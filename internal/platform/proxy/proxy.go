@@ -48,19 +48,47 @@ func FromEnvironment() (Func, error) {
 
 func failing(err error) Func { return func(*http.Request) (*url.URL, error) { return nil, err } }
 
-// lookUp returns a variable, or else its lower-case twin. Programs disagree on which of the two counts, so they must not differ.
+// lookUp returns a variable, or else its lower-case twin. Programs disagree on which of the two counts, so they must mean the same.
 // An empty proxy counts as none, but an empty list of exemptions may be meant to replace the other.
 func lookUp(name string) (_, value string, _ error) {
 	twin := strings.ToLower(name)
 	upper, hasUpper := os.LookupEnv(name)
 	lower, hasLower := os.LookupEnv(twin)
 	switch {
-	case hasUpper && hasLower && upper != lower && (upper != "" && lower != "" || name == "NO_PROXY"):
+	case name == "NO_PROXY" && hasUpper && hasLower && !slices.Equal(exemptions(upper), exemptions(lower)),
+		name != "NO_PROXY" && upper != "" && lower != "" && meaning(upper) != meaning(lower):
 		return name, "", fmt.Errorf("%s and %s differ: unset one, or give both the same value", name, twin)
 	case upper == "":
 		return twin, lower, nil
 	}
 	return name, upper, nil
+}
+
+// exemptions returns the items of a NO_PROXY in order, without those that go without saying.
+func exemptions(list string) (items []string) {
+	for item := range strings.SplitSeq(strings.ToLower(list), ",") {
+		if item = strings.TrimSpace(item); !slices.Contains([]string{"", "localhost", "127.0.0.1", "::1"}, item) {
+			items = append(items, item)
+		}
+	}
+	slices.Sort(items)
+	return slices.Compact(items)
+}
+
+// meaning returns what net/http uses of a proxy's URL.
+func meaning(value string) string {
+	u, err := parse(value)
+	if err != nil {
+		return value
+	}
+	return (&url.URL{Scheme: strings.TrimSuffix(u.Scheme, "h"), User: u.User, Host: strings.ToLower(u.Host)}).String()
+}
+
+func parse(value string) (*url.URL, error) {
+	if !strings.Contains(value, "://") {
+		value = "http://" + value
+	}
+	return url.Parse(value)
 }
 
 // check keeps the value out of its error, since it may hold a password.
@@ -71,10 +99,7 @@ func check(name, value string) error {
 	if name == "HTTP_PROXY" && os.Getenv("REQUEST_METHOD") != "" {
 		return fmt.Errorf("%s is set under CGI, where it may come from a request's header", name)
 	}
-	if !strings.Contains(value, "://") {
-		value = "http://" + value
-	}
-	if u, err := url.Parse(value); err != nil || u.Hostname() == "" || !slices.Contains(schemes, u.Scheme) {
+	if u, err := parse(value); err != nil || u.Hostname() == "" || !slices.Contains(schemes, u.Scheme) {
 		return fmt.Errorf("the proxy in %s must look like SCHEME://[user:password@]host[:port], where SCHEME is one of %s", name, strings.Join(schemes, ", "))
 	}
 	return nil

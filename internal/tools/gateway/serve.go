@@ -132,7 +132,7 @@ func (s *server) handle(r *web.Request) {
 	}
 	q, immediate := s.parse(request{r.Method, r.Path, r.RawQuery, r.Header("accept")})
 	if s.OwnHost != "" && r.FromElsewhere(s.OwnHost) {
-		immediate = text(http.StatusForbidden, "This gateway has a reader's key and listens on loopback, so it answers only web pages of its own machine, and only as localhost or an IP address.")
+		immediate = text(http.StatusForbidden, "This gateway has a reader's key and listens on loopback, so it answers only web pages of its own machine, and to no public host name but that of its --listen.")
 	}
 	if immediate.status == 0 && q.put && len(r.Body) > maxIPNSRecord {
 		immediate = text(http.StatusRequestEntityTooLarge, "An IPNS record has 10 KiB at most.")
