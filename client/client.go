@@ -77,8 +77,8 @@ type Client struct {
 	refreshed  atomic.Int64
 	mapVersion atomic.Uint64
 	// knownSources has the given URLs that have said what they are.
-	knownSources        sync.Map
-	usesCopy, usesIndex atomic.Bool
+	knownSources                       sync.Map
+	usesCopy, usesIndex, usesKeyedCopy atomic.Bool
 
 	// tally knows the index. cluster is set before the router's first table, and watermark is the newest position that it is known to have published.
 	tally     *lookup.Tally

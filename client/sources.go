@@ -34,6 +34,10 @@ func (c *Client) Sources() Sources {
 	return Sources{c.usesCopy.Load(), c.usesIndex.Load(), unsure}
 }
 
+// UsesKeyedCopy reports whether a URL has led to a local copy that has a reader's key, whose answers are not for everyone.
+// That is known by the end of the first lookup that succeeds.
+func (c *Client) UsesKeyedCopy() bool { return c.usesKeyedCopy.Load() }
+
 // AskSources asks each given URL that has not yet said what it is. It makes no lookup. It returns the
 // ErrMixedIndexes that lookups get once the URLs have led to both a local copy and the index itself.
 func (c *Client) AskSources(ctx context.Context) error { return c.askSources(ctx, c.unheardSources()) }
@@ -116,6 +120,9 @@ func (c *Client) settleSources(ctx context.Context) error {
 func (c *Client) noteSource(url string, response *http.Response) {
 	switch {
 	case response.Header.Get(lookup.CopyHeader) != "":
+		if response.Header.Get(lookup.KeyedHeader) != "" {
+			c.usesKeyedCopy.Store(true)
+		}
 		c.usesCopy.Store(true)
 	case response.StatusCode == http.StatusOK:
 		c.usesIndex.Store(true)

@@ -154,8 +154,8 @@ func (f *gatewayFlags) run(cmd *cobra.Command, _ []string) error {
 	cmd.PrintErrf("Listening on http://%s\n", listener.Addr())
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		cmd.PrintErrln("Requests from other machines carry their CIDs over the network in the clear.")
-	} else if keyed {
-		g.OwnHost = web.HostOf("//" + f.listen)
+	} else {
+		g.OwnHost, g.LendsKey = web.HostOf("//"+f.listen), func() bool { return keyed || providers.UsesKeyedCopy() }
 	}
 	if g.Fallback != nil {
 		cmd.PrintErrln("The fallback gets every CID that the index lacks, and every peer ID and IPNS name, in the clear.")

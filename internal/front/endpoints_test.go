@@ -194,7 +194,7 @@ func TestAKeyedCopyAnswersToTheNameThatItListensOn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if response.Body.Close(); response.Header.Get(lookup.CopyHeader) == "" {
+	if response.Body.Close(); response.Header.Get(lookup.CopyHeader) == "" || response.Header.Get(lookup.KeyedHeader) == "" {
 		t.Errorf("the layout's request gets %s, %v", response.Status, response.Header)
 	}
 }

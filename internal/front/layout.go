@@ -26,7 +26,11 @@ func (s *Server) layout() response {
 	p := s.place()
 	var mark []string
 	if s.isCopy {
-		if mark = []string{lookup.CopyHeader, "1", "Access-Control-Expose-Headers", lookup.CopyHeader}; p == nil {
+		mark = []string{lookup.CopyHeader, "1", "Access-Control-Expose-Headers", lookup.CopyHeader}
+		if s.ownHosts != nil {
+			mark = append(mark, lookup.KeyedHeader, "1")
+		}
+		if p == nil {
 			return response{newHead(http.StatusServiceUnavailable, web.TextType, mark...), []byte("This copy has no index yet.\n")}
 		}
 	}

@@ -17,6 +17,9 @@ const LayoutPath = "/hushdex/v1/layout"
 // CopyHeader is on every response that a local copy gives at LayoutPath, also while it has no layout yet.
 const CopyHeader = "Hushdex-Copy"
 
+// KeyedHeader goes with CopyHeader if the copy was made with a reader's key.
+const KeyedHeader = "Hushdex-Keyed"
+
 // A Layout is what a reader needs before its first lookup: how long to make a
 // prefix and whom to ask. An old one costs time, never a wrong answer, because
 // any node answers any lookup in full or refuses it.

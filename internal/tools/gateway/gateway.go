@@ -48,8 +48,10 @@ type Gateway struct {
 	Stopped func(error)
 	// Gather, unless it is nil, is client.Client.Gather.
 	Gather func() (flush func())
-	// OwnHost, if set, makes the gateway refuse other sites' web pages, and names other than this one and localhost.
-	OwnHost string
+	// LendsKey, unless it is nil, reports whether answers come by a reader's key, which may show only after a lookup.
+	// The gateway then refuses other sites' web pages, and public host names other than OwnHost.
+	LendsKey func() bool
+	OwnHost  string
 	// Local says that lookups stay on this machine, so that no request is held back to share a message with others.
 	Local bool
 	// Fallback, unless it is nil, is asked for what nobody in the index has, and for peers and IPNS.

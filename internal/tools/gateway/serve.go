@@ -72,6 +72,9 @@ func newHead(status int, contentType string, more ...web.Field) *web.Head {
 // ipnsPreflight lets a page publish a name. Its record is signed, so any may.
 var ipnsPreflight = newHead(http.StatusNoContent, "", web.Field{Name: "Access-Control-Allow-Methods", Value: http.MethodPut})
 
+var notForPages = text(http.StatusForbidden, "This gateway listens on loopback, and it or its copy has a reader's key. "+
+	"So it answers only web pages of its own machine, and to no public host name but that of its --listen.")
+
 func (r response) send(to web.Response) { to.Send(headOf(r.status, r.contentType), r.body, true) }
 
 // Serve answers requests on listener until ctx ends.
@@ -121,8 +124,8 @@ type exchange struct {
 	arrived time.Time
 	// record is the body of a PUT.
 	record []byte
-	// needsLength is as in web.Request.
-	needsLength bool
+	// needsLength and fromElsewhere are as in web.Request.
+	needsLength, fromElsewhere bool
 }
 
 func (s *server) handle(r *web.Request) {
@@ -131,15 +134,16 @@ func (s *server) handle(r *web.Request) {
 		return
 	}
 	q, immediate := s.parse(request{r.Method, r.Path, r.RawQuery, r.Header("accept")})
-	if s.OwnHost != "" && r.FromElsewhere(s.OwnHost) {
-		immediate = text(http.StatusForbidden, "This gateway has a reader's key and listens on loopback, so it answers only web pages of its own machine, and to no public host name but that of its --listen.")
+	fromElsewhere := s.LendsKey != nil && r.FromElsewhere(s.OwnHost)
+	if fromElsewhere && s.LendsKey() {
+		immediate = notForPages
 	}
 	if immediate.status == 0 && q.put && len(r.Body) > maxIPNSRecord {
 		immediate = text(http.StatusRequestEntityTooLarge, "An IPNS record has 10 KiB at most.")
 	}
 	switch {
 	case immediate.status == 0:
-		x := &exchange{query: q, server: s, conn: r.Conn, to: r.Response, from: r.Network(), arrived: r.Arrived, needsLength: r.NeedsLength()}
+		x := &exchange{query: q, server: s, conn: r.Conn, to: r.Response, from: r.Network(), arrived: r.Arrived, needsLength: r.NeedsLength(), fromElsewhere: fromElsewhere}
 		if q.put {
 			x.record = bytes.Clone(r.Body)
 		}
@@ -203,6 +207,8 @@ func (x *exchange) answer(records []client.Record, err error) {
 	}
 	m.lookups.WithLabelValues(outcome).Inc()
 	switch {
+	case x.fromElsewhere && x.server.LendsKey():
+		notForPages.send(x.to)
 	case err != nil:
 		x.server.noteFailure(err)
 		failure(err).send(x.to)
