@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -266,6 +268,39 @@ func (x *fakeIndex) take() (seen []seenRequest) {
 	return seen
 }
 
+// unaskedIndex is the host of a relayed client's find URL.
+const unaskedIndex = "index.invalid"
+
+// forbidDirect returns a transport like t, which fails the test if it is used to reach unaskedIndex.
+func (x *fakeIndex) forbidDirect(t http.RoundTripper) http.RoundTripper {
+	dialing, ok := t.(*http.Transport)
+	if !ok {
+		return noDirect{x, t}
+	}
+	guarded := dialing.Clone() // A client opens streams only with an *http.Transport.
+	guarded.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		x.checkNotDirect(addr)
+		return dialing.DialContext(ctx, network, addr)
+	}
+	return guarded
+}
+
+func (x *fakeIndex) checkNotDirect(addr string) {
+	if strings.HasPrefix(addr, unaskedIndex) {
+		x.Error("a relayed client has gone to its find URL")
+	}
+}
+
+type noDirect struct {
+	index *fakeIndex
+	next  http.RoundTripper
+}
+
+func (n noDirect) RoundTrip(r *http.Request) (*http.Response, error) {
+	n.index.checkNotDirect(r.URL.Host)
+	return n.next.RoundTrip(r)
+}
+
 // client returns a client that was given one node's URL.
 func (x *fakeIndex) client(node int, options Options) *Client {
 	if x.carrier == posts {
@@ -275,7 +310,8 @@ func (x *fakeIndex) client(node int, options Options) *Client {
 	}
 	urls := x.urls[node : node+1]
 	if options.Relay != "" || len(options.Relays) > 0 { // which rule out a URL that may be a copy's
-		urls = []string{"https://index.invalid"}
+		urls = []string{"https://" + unaskedIndex}
+		options.Transport = x.forbidDirect(options.Transport)
 	}
 	c, err := New(urls, options)
 	if err != nil {
