@@ -79,6 +79,8 @@ type Client struct {
 	// knownSources has the given URLs that have said what they are.
 	knownSources                       sync.Map
 	usesCopy, usesIndex, usesKeyedCopy atomic.Bool
+	// listedSources has the given URLs that a layout has named as the index's own.
+	listedSources sync.Map
 
 	// tally knows the index. cluster is set before the router's first table, and watermark is the newest position that it is known to have published.
 	tally     *lookup.Tally

@@ -33,6 +33,8 @@ type manyURLs struct {
 	states atomic.Pointer[[]string]
 	// lagging is a cluster that lacks the content, whatever its name.
 	lagging string
+	// editLayout, if set, changes each layout that is given.
+	editLayout func(*lookup.Layout)
 	// sealed counts the lookups that reached an index through a relay, direct the others, and offers the requests for a pin.
 	sealed, direct, offers atomic.Int64
 }
@@ -73,7 +75,7 @@ func (m *manyURLs) reader(relayed, pinned bool, expect string) *Client {
 
 func (m *manyURLs) RoundTrip(r *http.Request) (*http.Response, error) {
 	place, _ := strconv.Atoi(r.URL.Port())
-	state := (*m.states.Load())[place]
+	state := (*m.states.Load())[place%10]
 	if state == "-" {
 		return nil, errors.New("refused")
 	} else if state == "hung" {
@@ -94,7 +96,10 @@ func (m *manyURLs) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		layout := m.layout
 		layout.Identity, layout.Groups = id, [][]string{m.urls} // which vouches for none of them
-		_ = json.NewEncoder(w).Encode(layout)                   // a recorder takes all
+		if m.editLayout != nil {
+			m.editLayout(&layout)
+		}
+		_ = json.NewEncoder(w).Encode(layout) // a recorder takes all
 	case r.URL.Path == lookup.LookupPath:
 		id.AddTo(w.Header())
 		m.direct.Add(1)

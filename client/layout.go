@@ -247,6 +247,7 @@ func (c *Client) fetchLayout(ctx context.Context, url string) (layout fetchedLay
 		return layout, fmt.Errorf("%w: is %s a find URL? Its layout: %w", ErrBadAnswer, url, err)
 	}
 	c.tally.Note(url, layout.Identity)
+	c.noteListed(layout.Layout)
 	layout.source, layout.header = url, header.Get(lookup.ClusterHeader)
 	return layout, nil
 }

@@ -74,8 +74,11 @@ func isRemote(url string) bool { return !ohttp.IsLoopback(url) }
 
 func isPlain(url string) bool { return strings.HasPrefix(strings.ToLower(url), "http:") }
 
-// copyTraits are what sets a copy's URL apart from most of an index's: it is usually on loopback, and a copy serves no HTTPS.
-var copyTraits = []func(url string) bool{ohttp.IsLoopback, isPlain}
+// hasCopysPort reports whether a URL is where a copy listens by default.
+func hasCopysPort(url string) bool { return isPlain(url) && strings.HasSuffix(url, ":7380") }
+
+// copyTraits are what sets a copy's URL apart from most of an index's: it is usually on loopback or on its own port, and a copy serves no HTTPS.
+var copyTraits = []func(url string) bool{ohttp.IsLoopback, hasCopysPort, isPlain}
 
 // checkBesideRelay refuses a find URL that may be a copy's. A relay would take its lookups to the index, and asking the URL could reach that too.
 func checkBesideRelay(urls []string) error {
@@ -88,14 +91,15 @@ func checkBesideRelay(urls []string) error {
 }
 
 // awaitedSources returns the URLs that must say what they are before any lookup is sent. A copy that is not running
-// cannot. So beside a copy every URL is awaited, and otherwise any that has a copy's trait which another lacks.
+// cannot. So beside a copy every URL is awaited, and otherwise any unlisted one that has a copy's trait which another lacks.
 func (c *Client) awaitedSources() []string {
 	unheard := c.unheardSources()
 	if c.usesCopy.Load() {
 		return unheard
 	}
 	return slices.DeleteFunc(unheard, func(url string) bool {
-		return !slices.ContainsFunc(copyTraits, func(has func(string) bool) bool {
+		_, listed := c.listedSources.Load(url)
+		return listed || !slices.ContainsFunc(copyTraits, func(has func(string) bool) bool {
 			return has(url) && slices.ContainsFunc(c.given, func(other string) bool { return !has(other) })
 		})
 	})
@@ -131,5 +135,15 @@ func (c *Client) noteSource(url string, response *http.Response) {
 	}
 	if slices.Contains(c.given, url) {
 		c.knownSources.Store(url, nil)
+	}
+}
+
+// noteListed takes a layout's word for which given URLs are the index's own, except where an index could guess a copy's.
+func (c *Client) noteListed(layout lookup.Layout) {
+	for _, url := range c.unheardSources() {
+		if isRemote(url) && !hasCopysPort(url) &&
+			(slices.Contains(slices.Concat(layout.Groups...), url) || slices.Contains(layout.Away, lookup.URLDigest(url))) {
+			c.listedSources.Store(url, nil)
+		}
 	}
 }

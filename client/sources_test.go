@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 func TestAURLThatMayBeACopyIsRefusedBesideARelay(t *testing.T) {
@@ -18,31 +20,60 @@ func TestAURLThatMayBeACopyIsRefusedBesideARelay(t *testing.T) {
 	}
 }
 
-// leaksBesideStoppedCopy reports whether the index gets a lookup. The copy's URL must have port 0, and the index's port 1.
-func leaksBesideStoppedCopy(t *testing.T, copyURL, indexURL string) (leaks bool) {
+// A listing is how a layout names the URL that is silent.
+type listing int
+
+const (
+	unlisted listing = iota
+	inGroups
+	inAway
+)
+
+// asksBeside reports whether the index gets a lookup. The silent URL's port must end in 0, and the index's in 1.
+func asksBeside(t *testing.T, silentURL, indexURL string, how listing) (asks bool) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newManyURLs(t, "- a")
-		m.urls = []string{copyURL, indexURL}
+		m.urls = []string{silentURL, indexURL}
+		m.editLayout = func(l *lookup.Layout) {
+			if how != inGroups {
+				l.Groups = [][]string{{indexURL}}
+			}
+			if how == inAway {
+				l.Away = []string{lookup.URLDigest(silentURL)}
+			}
+		}
 		outcome(t, m.reader(false, false, "a"))
-		leaks = m.direct.Load() > 0
+		asks = m.direct.Load() > 0
 	})
-	return leaks
+	return asks
 }
 
 func TestNoLookupIsSentBesideAStoppedCopyThatItsURLSetsApart(t *testing.T) {
 	for _, urls := range [][2]string{
 		{"http://127.0.0.1:0", "http://index.invalid:1"},
-		{"http://copy.invalid:0", "https://index.invalid:1"},
 		{"http://127.0.0.1:0", "https://localhost:1"}, // a tunnel
+		{"http://127.0.0.1:7380", "http://127.0.0.1:1"},
+		{"http://copy.invalid:7380", "http://index.invalid:1"},
+		{"http://copy.invalid:7380", "https://index.invalid:1"},
 	} {
-		if leaksBesideStoppedCopy(t, urls[0], urls[1]) {
-			t.Errorf("with %v the index gets a lookup", urls)
+		for _, how := range []listing{unlisted, inGroups, inAway} { // An index could guess these URLs.
+			if asksBeside(t, urls[0], urls[1], how) {
+				t.Errorf("with %v and listing %d the index gets a lookup", urls, how)
+			}
+		}
+	}
+}
+
+func TestASilentURLOfPlainHTTPIsAwaitedBesideHTTPSUnlessItIsTheIndexs(t *testing.T) {
+	for _, how := range []listing{unlisted, inGroups, inAway} {
+		if asks := asksBeside(t, "http://host.invalid:0", "https://index.invalid:1", how); asks != (how != unlisted) {
+			t.Errorf("with listing %d, whether the index gets a lookup is %t", how, asks)
 		}
 	}
 }
 
 func TestKnownIssueAStoppedCopyLooksLikeAStoppedNodeAmongURLsOfPlainHTTP(t *testing.T) {
-	if !leaksBesideStoppedCopy(t, "http://copy.invalid:0", "http://index.invalid:1") || !leaksBesideStoppedCopy(t, "http://127.0.0.1:0", "http://127.0.0.1:1") {
+	if !asksBeside(t, "http://copy.invalid:0", "http://index.invalid:1", unlisted) || !asksBeside(t, "http://127.0.0.1:0", "http://127.0.0.1:1", unlisted) {
 		t.Error("if the bug is gone, take it out of docs/known-issues.md and of docs/client.md")
 	}
 }

@@ -421,6 +421,7 @@ export class Hushdex {
     this.#tally.note(url, layout.from)
     if (layout.bare) this.#bare.add(url)
     else this.#bare.delete(url)
+    await this.#sources.noteListed(layout)
     return layout
   }
 }

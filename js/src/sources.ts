@@ -1,5 +1,7 @@
 import { HushdexError } from './errors.js'
 import { type Reply, isLoopback } from './http.js'
+import type { Layout } from './layout.js'
+import { sha256 } from './open.js'
 
 /**
  * If all URLs are on loopback, any may be a copy beside a tunnel to the index, or just a server that hangs.
@@ -7,8 +9,17 @@ import { type Reply, isLoopback } from './http.js'
  */
 export const localWaitMs = 1000
 
-/** What sets a copy's URL apart from most of an index's: it is usually on loopback, and a copy serves no HTTPS. */
-const copyTraits = [isLoopback, (url: string): boolean => /^http:/i.test(url)]
+/** Reports whether a URL is where a copy listens by default. */
+const hasCopysPort = (url: string): boolean => /^http:.*:7380$/i.test(url)
+
+/** What sets a copy's URL apart from most of an index's: it is usually on loopback or on its own port, and a copy serves no HTTPS. */
+const copyTraits = [isLoopback, hasCopysPort, (url: string): boolean => /^http:/i.test(url)]
+
+/** Is how a layout's `away` names a URL. */
+async function digestOf(url: string): Promise<string> {
+  const sum = await sha256(new TextEncoder().encode(url))
+  return Array.from(sum.subarray(0, 8), (byte) => byte.toString(16).padStart(2, '0')).join('')
+}
 
 /** Refuses a find URL that may be a copy's. A relay would take its lookups to the index, and asking the URL could reach that too. */
 export function checkBesideRelay(urls: readonly string[]): void {
@@ -22,6 +33,8 @@ export class Sources {
   readonly #kinds = new Set<'copy' | 'index'>()
   /** The URLs that have said what they are. */
   readonly #heard = new Set<string>()
+  /** The URLs that a layout has named as the index's own. */
+  readonly #listed = new Set<string>()
 
   constructor(urls: readonly string[]) {
     this.#urls = urls
@@ -33,6 +46,14 @@ export class Sources {
     if (!isCopy && status !== 200) return
     this.#kinds.add(isCopy ? 'copy' : 'index')
     this.#heard.add(url)
+  }
+
+  /** Takes a layout's word for which URLs are the index's own, except where an index could guess a copy's. */
+  async noteListed({ urls, away }: Layout): Promise<void> {
+    for (const url of this.#urls) {
+      if (!this.#setApart(url) || isLoopback(url) || hasCopysPort(url)) continue
+      if (urls.includes(url) || away.includes(await digestOf(url))) this.#listed.add(url)
+    }
   }
 
   /** Set until some URL has said what it is. */
@@ -49,9 +70,14 @@ export class Sources {
     return this.#urls.every(isLoopback)
   }
 
-  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and otherwise any that has a copy's trait which another lacks. */
+  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and otherwise any that is set apart. */
   #awaited(): string | undefined {
-    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has('copy') || copyTraits.some((has) => has(url) && !this.#urls.every(has))))
+    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has('copy') || this.#setApart(url)))
+  }
+
+  /** Reports whether a URL is not listed, and has a copy's trait which another lacks. */
+  #setApart(url: string): boolean {
+    return !this.#listed.has(url) && copyTraits.some((has) => has(url) && !this.#urls.every(has))
   }
 
   throwIfMixed(): void {

@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict'
+import { createHash } from 'node:crypto'
 import { once } from 'node:events'
 import { createServer } from 'node:http'
 import type { AddressInfo, Socket } from 'node:net'
@@ -166,4 +167,22 @@ test('no lookup is sent while a copy on another machine is down', async () => {
   } })
   assert.deepEqual([await outcome(index), lookups], ['unavailable', 0])
   index.close()
+})
+
+test('a silent URL is awaited on the port of a copy, and beside HTTPS unless the index lists it', async () => {
+  const digest = (url: string): string => createHash('sha256').update(url).digest('hex').slice(0, 16)
+  for (const [silent, other, mayBeListed] of [
+    ['http://host.invalid:1', 'https://index.invalid', true],
+    ['http://host.invalid:7380', 'http://index.invalid', false],
+    ['http://127.0.0.1:1', 'https://localhost', false],
+  ] as const) {
+    for (const listing of [undefined, { groups: [[other], [silent]] }, { away: [digest(silent)] }]) {
+      const index = new Hushdex({ index: [silent, other], expect: nameOf('a'), timeout: 1000, fetch: async (url, init) => {
+        if (url.startsWith(other) && url.endsWith('/layout')) return named(Response.json({ keys: 50_000_000, cluster: nameOf('a'), ...listing }), nameOf('a'), '')
+        return respond(url.startsWith(silent) ? '-' : 'a', url, init)
+      } })
+      assert.equal(await outcome(index) === 'unavailable', !mayBeListed || listing === undefined, `${silent} ${JSON.stringify(listing)}`)
+      index.close()
+    }
+  }
 })

@@ -540,7 +540,8 @@ async function layoutIn(url, reply) {
   if (reply.status !== 200) throw statusError(url, reply.status);
   const layout = await new Response(reply.body).json().catch(() => null);
   if (typeof layout?.keys !== "number") throw malformed(`is ${url} a find URL? It has no layout`);
-  return { keys: layout.keys, from: { cluster: text(layout.cluster), index: text(layout.index) }, bare: identityIn(reply.headers).cluster === "" };
+  const [urls, away] = [[layout.groups].flat(2), [layout.away].flat()];
+  return { keys: layout.keys, urls, away, from: { cluster: text(layout.cluster), index: text(layout.index) }, bare: identityIn(reply.headers).cluster === "" };
 }
 
 // src/metadata.ts
@@ -1483,7 +1484,12 @@ var SlowStart = class {
 
 // src/sources.ts
 var localWaitMs = 1e3;
-var copyTraits = [isLoopback, (url) => /^http:/i.test(url)];
+var hasCopysPort = (url) => /^http:.*:7380$/i.test(url);
+var copyTraits = [isLoopback, hasCopysPort, (url) => /^http:/i.test(url)];
+async function digestOf(url) {
+  const sum = await sha256(new TextEncoder().encode(url));
+  return Array.from(sum.subarray(0, 8), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
 function checkBesideRelay(urls) {
   if (!copyTraits.some((has) => urls.some(has))) return;
   throw new TypeError("index may be a local copy, and with a relay every lookup would go to the index instead: give only one of the two");
@@ -1493,6 +1499,8 @@ var Sources = class {
   #kinds = /* @__PURE__ */ new Set();
   /** The URLs that have said what they are. */
   #heard = /* @__PURE__ */ new Set();
+  /** The URLs that a layout has named as the index's own. */
+  #listed = /* @__PURE__ */ new Set();
   constructor(urls) {
     this.#urls = urls;
   }
@@ -1502,6 +1510,13 @@ var Sources = class {
     if (!isCopy && status !== 200) return;
     this.#kinds.add(isCopy ? "copy" : "index");
     this.#heard.add(url);
+  }
+  /** Takes a layout's word for which URLs are the index's own, except where an index could guess a copy's. */
+  async noteListed({ urls, away }) {
+    for (const url of this.#urls) {
+      if (!this.#setApart(url) || isLoopback(url) || hasCopysPort(url)) continue;
+      if (urls.includes(url) || away.includes(await digestOf(url))) this.#listed.add(url);
+    }
   }
   /** Set until some URL has said what it is. */
   get silent() {
@@ -1514,9 +1529,13 @@ var Sources = class {
   get allLocal() {
     return this.#urls.every(isLoopback);
   }
-  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and otherwise any that has a copy's trait which another lacks. */
+  /** A copy that is not running cannot say what it is. So beside a copy every URL is awaited, and otherwise any that is set apart. */
   #awaited() {
-    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has("copy") || copyTraits.some((has) => has(url) && !this.#urls.every(has))));
+    return this.#urls.find((url) => !this.#heard.has(url) && (this.#kinds.has("copy") || this.#setApart(url)));
+  }
+  /** Reports whether a URL is not listed, and has a copy's trait which another lacks. */
+  #setApart(url) {
+    return !this.#listed.has(url) && copyTraits.some((has) => has(url) && !this.#urls.every(has));
   }
   throwIfMixed() {
     if (this.#kinds.size < 2) return;
@@ -1871,6 +1890,7 @@ var Hushdex = class {
     this.#tally.note(url, layout.from);
     if (layout.bare) this.#bare.add(url);
     else this.#bare.delete(url);
+    await this.#sources.noteListed(layout);
     return layout;
   }
 };
