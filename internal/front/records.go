@@ -2,7 +2,6 @@ package front
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"time"
@@ -30,8 +29,7 @@ type download struct {
 	request  []byte
 	response web.Response
 	update   func(dst []byte, source records.Source, request []byte) ([]byte, error)
-	// signing is nil unless the update is to be signed.
-	signing ed25519.PrivateKey
+	signed   bool
 }
 
 func (s *Server) records(r *web.Request, account *access.Account) {
@@ -93,8 +91,8 @@ func (d *download) respond() response {
 		return noRoom
 	case err != nil:
 		return refusals[lookup.Unavailable]
-	case d.signing != nil:
-		return response{d.server.identity().signedHead, records.Sign(d.signing, d.request, body)}
+	case d.signed:
+		return d.server.sign(d.request, body)
 	}
 	return response{recordsHead, body}
 }

@@ -17,13 +17,22 @@ const signerPause = 10 * time.Second
 
 // signedRecords serves a relay's copy of the records. It waits for the cluster version, since an older front's answers vouch for no signer.
 func (s *Server) signedRecords(r *web.Request, account *access.Account) {
-	keys := s.keyring()
-	if keys == nil || s.gateways.behind.Load() || s.replica.ClusterVersion() < version.Seventh {
+	if s.keyring() == nil || s.gateways.behind.Load() || s.replica.ClusterVersion() < version.Seventh {
 		reject(r, refusals[lookup.Unavailable])
 		return
 	}
 	s.padding.sample() // which the relay's readers will soon need
-	s.download(r, s.shareFor(r.Body, r.Reader), &download{account: account, update: records.Respond, signing: keys.Signing})
+	s.download(r, s.shareFor(r.Body, r.Reader), &download{account: account, update: records.Respond, signed: true})
+}
+
+// sign takes the key only now that the update has been read, so that none signs the position at which it is retired.
+// A follower whose copy ended there would seem up to date, and keep a signer that no answer vouches for.
+func (s *Server) sign(request, update []byte) response {
+	keys := s.keyring()
+	if keys == nil {
+		return refusals[lookup.Unavailable]
+	}
+	return response{s.identity().signedHead, records.Sign(keys.Signing, request, update)}
 }
 
 // signerOf returns "" for a nil keyring.

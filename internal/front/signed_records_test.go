@@ -1,8 +1,10 @@
 package front
 
 import (
+	"bytes"
 	"io"
 	"net/http"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -67,5 +69,26 @@ func TestALookupThatIsUnderWayWhenTheKeyIsRetiredNamesTheOldSigner(t *testing.T)
 	response, err := ohttp.RoundTrip(t.Context(), c.client.Transport, front.url+ohttp.GatewayPath, old.keyring().Offered, request)
 	if now := front.place().signer(); err != nil || response.Signer != old.signer() || now == old.signer() {
 		t.Errorf("the answer names %q, while the signer went from %q to %q: %v", response.Signer, old.signer(), now, err)
+	}
+}
+
+// A relay's follower would keep the old signer until the records next changed, and no answer would vouch for it.
+func TestAKeyThatIsRetiredWhileADownloadWaitsSignsNothing(t *testing.T) {
+	t.Parallel()
+	c, _, front := newRealCluster(t)
+	old := front.place()
+	retired := *old.Map
+	retired.OHTTP = index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: 2}}}
+	front.beforeState.Store(new(func() {
+		if bytes.Contains(debug.Stack(), []byte("(*download)")) { // The server asks for its records at other times too.
+			front.oldMap.Store(&retired)
+		}
+	}))
+	signed, err := io.ReadAll(c.do(http.MethodPost, front.url+records.SignedPath, "", records.RequestAfter(lookup.Held{})).Body)
+	storetest.Must(t, err)
+	step, err := records.ReadStep(signed)
+	storetest.Must(t, err)
+	if now := front.place().signer(); step.Signer != now || now == old.signer() {
+		t.Errorf("the step is signed by %q, while the signer went from %q to %q", step.Signer, old.signer(), now)
 	}
 }
