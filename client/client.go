@@ -77,8 +77,10 @@ type Client struct {
 	refreshed  atomic.Int64
 	mapVersion atomic.Uint64
 	// knownSources has the given URLs that have said what they are.
-	knownSources        sync.Map
-	usesCopy, usesIndex atomic.Bool
+	knownSources                       sync.Map
+	usesCopy, usesIndex, usesKeyedCopy atomic.Bool
+	// listedSources has the given URLs that a layout has named as the index's own.
+	listedSources sync.Map
 
 	// tally knows the index. cluster is set before the router's first table, and watermark is the newest position that it is known to have published.
 	tally     *lookup.Tally
