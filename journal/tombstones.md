@@ -64,6 +64,11 @@ The likely cause is read from the planner, and was not isolated. **A tombstone l
 
 **So the old way is not deleted,** which had been the aim. A cluster under rules 6 needs it too. Nodes always keep removed records in memory, and ask each other only while the leader says that some recent removal has no tombstone. In that state the three bugs remain. A store that kept a dead generation's record in place would need no room and no fallback, but it is a change of the store's format.
 
+**Two later tries.**
+
+- A restarted node could refuse `/encrypted/` for 70 s. That protects nobody: the reader at risk had its entries before the removal, and so before the restart. Not built.
+- [An orderly stop now saves the removed records](bugs/restart-forgets-removals.md). A crash still loses them. To cover that, each flush would have to save them first, on the disks whose removals never recovered above when tombstones took that room. Keeping the write-ahead log for 70 s takes the same room, and lacks a large context's record.
+
 **What a model that did not write the code found.**
 
 - The gap was wide: one node with under an eighth of its store free stopped tombstones everywhere. Now a group must need a node with under 1 GiB for its majority.

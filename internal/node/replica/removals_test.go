@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/recall"
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
 )
 
 // ownedBy returns a map of the groups 1, 2 and 3, which have the single nodes a, b and c.
@@ -133,30 +135,67 @@ func TestTombstonesAnswerOnANodeThatHasCopiedThemAndRestartedWhileNoOtherRuns(t 
 	}
 }
 
-func TestKnownIssueARemovalWithoutATombstoneIsForgottenIfAllItsNodesRestart(t *testing.T) {
-	t.Parallel()
-	catalog, files := replicatest.New(t, index.IPNI), vfs.NewMem()
-	n := catalog.StartOn(replicatest.Owner, files, "node")
-	context := func(g index.Generation, alias string) index.Context {
-		return index.Context{Generation: g, Provider: 1, Class: 1, Alias: []byte(alias), Sealed: []byte(alias)}
-	}
-	catalog.Publish(
-		index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}, Contexts: []index.Context{context(1, "removed"), context(2, "kept")}},
-		index.Change{Removed: []index.Generation{1}})
-	if got, err := sealedByAlias(n, "removed"); got != "removed" {
-		t.Fatalf("before the restart, the alias leads to %q (%v)", got, err)
-	}
-	// Until the store has been flushed, a restart applies the removal again.
-	for range 6 {
-		time.Sleep(5 * time.Second)
-		n.Stop()
-		n = catalog.StartOn(replicatest.Owner, files, "node")
-		if got, err := sealedByAlias(n, "removed"); got == "" && err == nil {
-			t.Log("expected failure: the removed context is forgotten before its 70 s are over")
+// awaitFlush returns once the store in a node's files has saved some records.
+func awaitFlush(t *testing.T, files *vfs.MemFS) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		s, err := filestore.Options{CacheBytes: 1}.Open(files.CrashClone(vfs.CrashCloneCfg{}), "node/data/store", slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		view := s.View()
+		_, saved := view.Provider(1)
+		if view.Release(); s.Close() == nil && saved {
 			return
 		}
 	}
-	t.Error("the bug is gone: make this an ordinary test, and take it out of docs/known-issues.md")
+	t.Fatal("the store was not flushed")
+}
+
+// survivesRestarts reports whether a node remembers a removal that left no tombstone, once that is flushed. It calls stopped before each start.
+func survivesRestarts(t *testing.T, stopped func(vfs.FS)) bool {
+	t.Helper()
+	catalog, files := replicatest.New(t, index.IPNI), vfs.NewCrashableMem()
+	n := catalog.StartOn(replicatest.Owner, files, "node")
+	context := func(g index.Generation, alias, sealed string) index.Context {
+		return index.Context{Generation: g, Provider: 1, Class: 1, Alias: []byte(alias), Sealed: []byte(sealed)}
+	}
+	catalog.Publish(
+		index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}, Contexts: []index.Context{context(1, "removed", "first"), context(2, "kept", "kept")}},
+		index.Change{Removed: []index.Generation{1}},
+		index.Change{Contexts: []index.Context{context(3, "removed", "last")}},
+		index.Change{Removed: []index.Generation{3}})
+	if got, err := sealedByAlias(n, "removed"); got != "last" {
+		t.Fatalf("before the restart, the alias leads to %q (%v)", got, err)
+	}
+	// Until the store has been flushed, a restart applies the removal again.
+	awaitFlush(t, files)
+	for range 2 {
+		n.Stop()
+		stopped(files)
+		n = catalog.StartOn(replicatest.Owner, files, "node")
+		if got, err := sealedByAlias(n, "removed"); got == "" && err == nil {
+			return false
+		} else if got != "last" {
+			t.Fatalf("after a restart, the alias leads to %q (%v)", got, err)
+		}
+	}
+	return true
+}
+
+func TestARemovalWithoutATombstoneOutlastsOrderlyRestarts(t *testing.T) {
+	t.Parallel()
+	if !survivesRestarts(t, func(vfs.FS) {}) {
+		t.Error("the removed context is forgotten before its 70 s are over")
+	}
+}
+
+// A crash leaves what an orderly stop does, but for one file.
+func TestKnownIssueARemovalWithoutATombstoneIsForgottenIfAllItsNodesCrash(t *testing.T) {
+	t.Parallel()
+	if survivesRestarts(t, func(files vfs.FS) { _ = files.Remove("node/data/removed") }) {
+		t.Error("the bug is gone: make this an ordinary test, and take it out of docs/known-issues.md")
+	}
 }
 
 func TestARemovalWithoutATombstoneIsRememberedOnEitherSideOfARebuild(t *testing.T) {

@@ -81,6 +81,11 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 	d.uploader = &archival.Uploader{Env: cfg.Env, Location: cfg.Archive.Location, Store: d.server, Pacer: cfg.Pacer}
 	d.writer = &writer{files: f, cfg: cfg, jobs: d.jobs, follower: d.follower, repairer: d.repairer, reserve: &d.reserve}
 	d.upkeep = &upkeep{cfg: cfg, jobs: d.jobs, store: f.store, writer: d.writer}
+	if f.unopened == nil {
+		if err := d.writer.removed.load(cfg, f.openedAt); err != nil {
+			cfg.Logger.Warn("could not load the contexts that were removed just before the last stop", "error", err)
+		}
+	}
 	return d, nil
 }
 
@@ -122,6 +127,9 @@ func (d *Disk) Busy() bool { return d.jobs.running > 0 }
 // Close releases the files, which no work or reading may use any more. It need not run on the loop.
 func (d *Disk) Close() error {
 	d.writer.former.Release()
+	if err := d.writer.removed.save(d.cfg, d.manifest.Position()); err != nil {
+		d.cfg.Logger.Warn("could not save the contexts that were removed just now", "error", err)
+	}
 	closeScratch(d.writer.removed.expire(math.MaxInt64))
 	return d.close()
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// A removedBatch is the records of the contexts that were removed within one batchSpan. It does not outlive the process.
+// A removedBatch is the records of the contexts that were removed within one batchSpan.
 type removedBatch struct {
 	// until is when its last record is forgotten.
 	began, until time.Duration
@@ -42,6 +42,15 @@ func (b *removedBatch) inMemory(at removedPlace) []byte {
 		return nil
 	}
 	return b.buffered[at.offset-b.spilled:][:at.size:at.size]
+}
+
+// read returns a record from memory or the file. No record may be added meanwhile.
+func (b *removedBatch) read(at removedPlace) ([]byte, error) {
+	if record := b.inMemory(at); record != nil {
+		return record, nil
+	}
+	record := make([]byte, at.size)
+	return record, b.file.read(record, at.offset)
 }
 
 // decode returns the context in the place's record, and whether that has an alias.
