@@ -130,7 +130,7 @@ func Open(ctx context.Context, o Options) (*Copy, error) {
 func (c *Copy) Close() error { return c.lock.Close() }
 
 // Run downloads, follows and serves until ctx ends, and closes the listener. It waits out every failure that can
-// pass, and returns an error only at its start: if the disk is too small, or the folder is another index's.
+// pass, and returns an error only at its start: if the disk is too small, or the folder may be another index's.
 func (c *Copy) Run(ctx context.Context, listener net.Listener) error {
 	c.self = index.Node{Name: "copy", URL: cmp.Or(strings.TrimRight(c.URL, "/"), "http://"+listener.Addr().String())}
 	defer c.source.client.CloseIdleConnections()

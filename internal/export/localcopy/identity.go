@@ -3,6 +3,7 @@ package localcopy
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,7 +18,10 @@ import (
 // indexMark and an index's name name an empty file in the folder. It outlasts the store, which may be damaged or replaced.
 const indexMark = "index-"
 
-var errOtherIndex = errors.New("the folder has a copy of another index")
+var (
+	errOtherIndex = errors.New("the folder has a copy of another index")
+	errNameless   = errors.New("the folder's store is damaged, and nothing else says which index it was of: check the URL, and then empty the folder or pin the exporter's key")
+)
 
 func formatIndex(name index.Name) string { return lookup.FormatName(uint64(name)) }
 
@@ -34,6 +38,12 @@ func (c *Copy) checkFolder(h *head) error {
 		}
 	}
 	return err
+}
+
+// knowsItsIndex reports whether anything but the store would tell another index from the folder's. Earlier releases left no mark.
+func (c *Copy) knowsItsIndex() bool {
+	marks, _ := fs.Glob(os.DirFS(c.Dir), indexMark+"*") // which fails only for a bad pattern
+	return len(marks) > 0 || len(c.Pins) > 0
 }
 
 func (c *Copy) checkIndex(have string, h *head) error {

@@ -49,7 +49,7 @@ func (c *Copy) keep(ctx context.Context) error {
 		}
 		switch {
 		case ctx.Err() != nil:
-		case first && errors.Is(err, errNoRoom) || c.startsAtOtherIndex(err):
+		case first && errors.Is(err, errNoRoom) || c.startsAtOtherIndex(err) || errors.Is(err, errNameless):
 			return err
 		case errors.Is(err, errStartOver):
 			c.Log.Warn("downloading the index again, and refusing lookups meanwhile", "reason", err)
@@ -80,7 +80,9 @@ func (c *Copy) open(damage *health.Damage) (*data, error) {
 	if suspect := damage.BeginRecheck(math.MaxInt64); suspect != nil { // Each opening is a reading, whether or not one is due.
 		damage.EndRecheck(suspect, err, c.Now())
 	}
-	if damage.Fatal() != nil {
+	if damage.Fatal() != nil && !c.knowsItsIndex() {
+		err = fmt.Errorf("%w: %w", errNameless, err)
+	} else if damage.Fatal() != nil {
 		err = fmt.Errorf("%w: %w", errStartOver, err)
 	}
 	c.unopened.Store(err != nil && damage.Fatal() == nil)

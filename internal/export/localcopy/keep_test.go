@@ -46,6 +46,28 @@ func TestAFolderKeepsItsIndexWhateverBecomesOfItsStore(t *testing.T) {
 	}
 }
 
+func TestADamagedFolderWithNoMarkTakesOnlyAPinnedIndex(t *testing.T) {
+	t.Parallel()
+	own, other, dir := newMockExport(64, 1, 1<<20, ""), newMockExport(64, 1, 1<<20, ""), t.TempDir()
+	other.head.Series.Name = 8
+	c, stop := start(t, Options{From: serveMock(t, own), Dir: dir})
+	own.expectAll(t, c, 1)
+	mark := filepath.Join(dir, indexMark+formatIndex(own.head.Series.Index()))
+	must(0, errors.Join(stop(), os.Remove(mark), os.WriteFile(filepath.Join(dir, storeDir, "MANIFEST"), []byte("junk"), 0o600)))
+
+	c = must(Open(t.Context(), Options{From: serveMock(t, other), Dir: dir}))
+	ended := make(chan error, 1)
+	go func() { ended <- c.Run(t.Context(), must(net.Listen("tcp", "127.0.0.1:0"))) }()
+	await(t, func() bool { return len(ended) > 0 || c.Ready() == nil })
+	if len(ended) == 0 {
+		t.Fatal("the copy answers from another index")
+	} else if err := errors.Join(<-ended, c.Close()); !errors.Is(err, errNameless) {
+		t.Fatal(err)
+	}
+	c, _ = start(t, Options{From: serveMock(t, own), Dir: dir, Pins: []string{export.PinOf(own.key).String()}})
+	own.expectAll(t, c, 1)
+}
+
 func TestNoMemoOutlastsEntriesThatCameWithoutAChange(t *testing.T) {
 	t.Parallel()
 	m := newMockExport(64, 1, 1<<20, "")
