@@ -64,7 +64,8 @@ func TestKnownIssueTheChangesHaveDeniedContentThatIsAdvertisedLater(t *testing.T
 	}
 }
 
-// A busy index has the exporter give four slots a second. The copy's clock runs faster here, so that fewer slots show it.
+// A copy asks for four slots at a time, and in a busy index a reply waits for the exporter's next second. Here
+// the link adds that second, and the copy's clock runs faster, so that 60 slots stand for 600.
 func TestKnownIssueALargeAllowMakesACopyRefuseEveryLookup(t *testing.T) {
 	t.Parallel()
 	const speed = 10
@@ -87,15 +88,21 @@ func TestKnownIssueALargeAllowMakesACopyRefuseEveryLookup(t *testing.T) {
 	inBackground(t, func(ctx context.Context) { check(copied.Run(ctx, must(net.Listen("tcp", "127.0.0.1:0")))) })
 	localtest.Eventually(t, copied.Ready)
 
+	delay := func(r *http.Request, reply []byte, _ [][]byte) []byte {
+		if r.URL.Path == export.SlotsPath {
+			time.Sleep(time.Second)
+		}
+		return reply
+	}
+	link.tamper.Store(&delay)
 	succeed(t, append([]string{"content", "allow"}, order...)...)
 	allowedAt := time.Now()
 	for copied.Lag() >= speed*time.Since(allowedAt) { // until it shows the allow
-		if err := copied.Ready(); err != nil {
+		if err := copied.Ready(); err != nil && copied.Progress().Stage == localcopy.Repairing {
 			t.Logf("expected failure, after %d requests for slots: %v", link.count(http.MethodPost+" "+export.SlotsPath), err)
 			return
 		}
-		p.add("c", "m", p.hashes(1))
-		p.publish()
+		time.Sleep(50 * time.Millisecond)
 	}
 	t.Error("the bug is gone: make this an ordinary test, and take it out of docs/known-issues.md")
 }
