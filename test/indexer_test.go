@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -45,8 +46,9 @@ type indexer struct {
 	name string
 	// forked is given with it too.
 	forked time.Time
-	// since is when it says that it has applied each advertisement.
-	since time.Time
+	// since, if set, is when it says that it has applied each advertisement. judgedAt has the true times.
+	since    time.Time
+	judgedAt map[string]time.Time
 	// notResent is content that a reset has yet to count again.
 	notResent string
 	// backlog is what it has yet to apply.
@@ -78,6 +80,7 @@ func (x *indexer) with(change func()) {
 }
 
 func (x *indexer) forget() {
+	x.judgedAt = map[string]time.Time{}
 	x.head, x.announces, x.states, x.contexts, x.metadata = cid.Undef, 0, map[string]string{}, map[string][]string{}, map[string][]byte{}
 }
 
@@ -117,7 +120,7 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answer = struct {
 			publisher.Status
 			Since time.Time
-		}{x.status(ad), x.since}
+		}{x.status(ad), cmp.Or(x.since, x.judgedAt[ad])}
 	case strings.HasSuffix(r.URL.Path, "/contexts"):
 		var page publisher.ContextPage
 		for _, id := range slices.Sorted(maps.Keys(x.contexts)) {
@@ -181,6 +184,7 @@ func (x *indexer) read() (err error) {
 				state = "waiting"
 			}
 		}
+		x.judgedAt[ad.CID.String()] = time.Now()
 		if x.states[ad.CID.String()] = state; state == "waiting" {
 			break
 		}
