@@ -6,10 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/catalog/operator"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
@@ -97,5 +99,74 @@ func TestAnAnnounceStaysQueuedWhileItsChainLags(t *testing.T) {
 	want(2*ring, wire.Queued)
 	if now, _ := c.Size(); now != full {
 		t.Errorf("a flood of announces has taken the table from %d rows to %d", full, now)
+	}
+}
+
+// No upkeep runs here, since a flood outruns it.
+func TestMadeUpAnnouncesLeaveNothingForTheSweep(t *testing.T) {
+	const ring, kept = 4096, 16
+	for name, test := range map[string]struct {
+		progress wire.Progress
+		// Each round has a batch of announces. The chain has then looked into all but the last so many batches.
+		rounds, batch, behind int
+		sampled               bool
+		mostRows              int
+	}{
+		"a chain that is at its head":  {wire.Progress{}, 100, 10, 0, false, 2 * kept},
+		"an unfollowed chain":          {wire.Progress{Unfollowed: "made up"}, 100, 10, 0, false, 4 * kept},
+		"a chain that is always late":  {wire.Progress{Unfollowed: "made up"}, 100, 10, 3, false, 8 * kept},
+		"a chain with sampled heads":   {wire.Progress{Unfollowed: "made up"}, 100, 10, 0, true, 6 * kept},
+		"a head that awaits an accept": {wire.Progress{Unfollowed: "in doubt", Unconfirmed: ledgertest.Name("head")}, 50, 200, 0, false, 2*ring + 2*kept},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := ledgertest.New(t, index.Compact)
+			client := c.Client(auth.Ingest)
+			send := func(command wire.Command) {
+				t.Helper()
+				if err := ledgertest.Send(c, auth.Ingest, command); err != nil {
+					t.Fatal(err)
+				}
+			}
+			send(&wire.Announce{Publisher: ledgertest.Provider, Ad: ledgertest.Name(0), Open: true})
+			first := ledgertest.Advance(0, ledgertest.Add(0, "a"))
+			first.Progress.Presence = wire.Present
+			send(first)
+			before := len(c.Rows())
+			positions, last := make([]index.Position, test.behind), 0
+			for round := range test.rounds {
+				all := make(wire.Announces, test.batch)
+				for i := range all {
+					last++
+					all[i] = wire.Announce{Publisher: ledgertest.Provider, Ad: ledgertest.Name(last), Open: true}
+				}
+				send(&all)
+				if test.sampled {
+					send(&wire.Sampled{Publisher: ledgertest.Provider, Heads: []cid.Cid{ledgertest.Name(-round - 1)}})
+				}
+				for n := max(last-(test.behind+1)*test.batch, 0) + 1; n <= last; n++ {
+					if status, err := client.Ad(t.Context(), ledgertest.Name(n)); err != nil || status.State != wire.Queued {
+						t.Fatalf("announce %d of %d has not been looked into, and is %s, with error %v", n, last, status.State, err)
+					}
+				}
+				p, err := client.Publisher(t.Context(), ledgertest.Provider, true)
+				if err != nil {
+					t.Fatal(err)
+				}
+				positions = append(positions, p.Contact.Position)
+				looked := ledgertest.Advance(uint64(round) + 1)
+				looked.Progress = test.progress
+				looked.Progress.Presence, looked.Progress.Served = wire.Present, positions[round]
+				send(looked)
+			}
+			if now := len(c.Rows()); now-before > test.mostRows {
+				t.Errorf("%d announces have left %d rows", last, now-before)
+			}
+			if test.progress.Unconfirmed.Defined() {
+				accept := &operator.Command{Verb: operator.Accept, Peer: ledgertest.Provider, Ad: ledgertest.Name(last - ring)}
+				if err := ledgertest.Send(c, auth.Admin, accept); err != nil {
+					t.Errorf("a busy publisher's earlier head cannot be accepted: %v", err)
+				}
+			}
+		})
 	}
 }

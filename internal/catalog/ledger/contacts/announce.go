@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/policy"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // Announce has a publisher followed, if the policy admits it, and wakes its worker. If it refuses, it has changed nothing.
@@ -68,10 +69,11 @@ func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
 		x.Global.Contacts++
 		history.Revive(x, publisher)
 	}
-	// Announces that the chain has dealt with go now, unread. The sweep drops the marks of any that were not on the chain.
 	if areSpent(&contact, x.Chain(publisher)) {
+		unmarkSpent(x, publisher, contact.Announced...)
 		contact.Announced = nil
 	}
+	clearOverflow(x, publisher, &contact, len(announces))
 	var ads, dropped []cid.Cid
 	for _, a := range announces {
 		var last []cid.Cid
@@ -93,6 +95,20 @@ func take(x *rows.Tx, announces ...*wire.Announce) *wire.Refusal {
 // areSpent reports whether a chain has come to its head since the last of a contact's announces, with nothing amiss.
 func areSpent(contact *wire.Contact, ch *wire.Chain) bool {
 	return ch.Served >= contact.Position && !ch.Restarting() && ch.Unfollowed == "" && ch.Waiting == ""
+}
+
+// unmarkSpent drops the marks of announces that the chain has looked into and not found. Anyone can make those up faster than
+// the sweep would drop them, so a mark goes with its place in the contact or the ring. Earlier rules leave it to the sweep.
+func unmarkSpent(x *rows.Tx, publisher peer.ID, ads ...cid.Cid) {
+	ch := x.Chain(publisher)
+	for _, ad := range ads {
+		if !x.Under(version.Eighth) || ad == ch.Cursor { // so a chain that keeps up costs no read
+			continue
+		}
+		if m, marked := history.MarkOf(x.State, ad, publisher); marked && m.Kind == history.Announced && !m.Holds(ch) {
+			x.Delete(history.MarkKey(ad, publisher))
+		}
+	}
 }
 
 // Wake makes the chain's worker start a round. After a restore or an upgrade, all do anyway.

@@ -12,11 +12,12 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // Each announce is a place from which a worker can fetch a chain, beside its walk. A Contact has room for only a few.
 // Those that it drops before the chain has come to them go into a ring of rows, where a worker that takes over finds them too.
-// A near chain that keeps up writes none. The sweep drops the marks of those that turn out not to be on the chain.
+// A near chain that keeps up writes none. Later announces clear the rows that the chain has looked into.
 const overflowRows = 4096
 
 // An overflow is an announce in that ring.
@@ -33,6 +34,43 @@ func (o *overflow) Code(c *coding.Coder) {
 
 func overflowKey(publisher peer.ID, n uint64) []byte {
 	return rows.Key(rows.OverflowSpace, string(publisher), rows.Ordered(n%overflowRows))
+}
+
+// cleared counts, as Contact.Overflowed does, the rows that have left the ring. Its own row lies just past the ring's.
+type cleared uint64
+
+func (n *cleared) Code(c *coding.Coder) { coding.Number(c, n) }
+
+func clearedKey(publisher peer.ID) []byte {
+	return rows.Key(rows.OverflowSpace, string(publisher), rows.Ordered(uint64(overflowRows)))
+}
+
+// clearOverflow deletes the oldest rows that the chain has looked into, with their marks. It takes twice as many as the step
+// may add, so the ring shrinks to what is still awaited. It must come before the step's other writes to the ring and to marks.
+func clearOverflow(x *rows.Tx, publisher peer.ID, contact *wire.Contact, adding int) {
+	if !x.Under(version.Eighth) || contact.Overflowed == 0 {
+		return
+	}
+	var before cleared
+	x.Load(clearedKey(publisher), &before)
+	first := max(uint64(before), contact.Overflowed-min(contact.Overflowed, overflowRows))
+	n, end := first, min(contact.Overflowed, first+2*uint64(adding))
+	if x.Chain(publisher).Unconfirmed.Defined() { // The operator may accept any head that has a mark, so only the rows that must make room go.
+		end = min(end, max(contact.Overflowed+uint64(adding), overflowRows)-overflowRows)
+	}
+	for ; n < end; n++ {
+		var row overflow
+		if x.Load(overflowKey(publisher, n), &row) {
+			if row.Position > x.Chain(publisher).Served {
+				break
+			}
+			unmarkSpent(x, publisher, row.Ad)
+			x.Delete(overflowKey(publisher, n))
+		}
+	}
+	if after := cleared(n); n > first {
+		x.Set(clearedKey(publisher), &after)
+	}
 }
 
 // isAhead reports whether a chain has yet to come to an advertisement that was announced.
@@ -107,6 +145,7 @@ func AddSampled(x *rows.Tx, s *wire.Sampled) *wire.Refusal {
 	if r := x.Rules(); !known || r.LongLink(s.Heads...) || uint64(len(s.Heads)) > r.Announced {
 		return wire.Refuse(wire.Invalid, "this takes a known publisher, and up to %d heads of %d bytes", r.Announced, r.NameSize)
 	}
+	clearOverflow(x, s.Publisher, &contact, len(s.Heads))
 	for _, head := range s.Heads {
 		addOverflow(x, s.Publisher, &contact, head)
 	}

@@ -47,7 +47,7 @@ const (
 
 	ContactSpace  = 't' // publisher: wire.Contact
 	NoticeSpace   = 'n' // Contact.Position, publisher: nothing
-	OverflowSpace = 'v' // publisher, place in a ring: overflow
+	OverflowSpace = 'v' // publisher, place in a ring: overflow; one past the ring: cleared
 
 	// Package crowding:
 
