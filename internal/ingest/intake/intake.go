@@ -49,8 +49,9 @@ type Config struct {
 // An Intake takes announces from any goroutine. Its callers bound how many wait.
 type Intake struct {
 	Config
-	rules                  wire.RuleSet
-	checks, batches, large *semaphore.Weighted
+	rules           wire.RuleSet
+	checks, batches *semaphore.Weighted
+	large           *room
 
 	mu    sync.Mutex
 	queue fair.Queue[*request]
@@ -73,7 +74,7 @@ type request struct {
 func New(cfg Config) *Intake {
 	return &Intake{
 		Config: cfg, rules: wire.NewestRules(), accepted: map[peer.ID]time.Time{},
-		checks: semaphore.NewWeighted(maxChecks), batches: semaphore.NewWeighted(maxBatches), large: semaphore.NewWeighted(largeRoom),
+		checks: semaphore.NewWeighted(maxChecks), batches: semaphore.NewWeighted(maxBatches), large: newRoom(largeRoom),
 	}
 }
 
@@ -84,17 +85,18 @@ func (in *Intake) Announce(ctx context.Context, a wire.Announce) error {
 	}
 	queued, cancel := context.WithTimeoutCause(ctx, MaxWait, errOverdue)
 	defer cancel()
-	if size := int64(min(a.Size(), largeRoom)); size > usualSize {
-		if in.large.Acquire(queued, size) != nil {
-			return context.Cause(queued)
-		}
-		defer in.large.Release(size)
-	}
 	rest, accepted := in.rest(a.Publisher)
 	if !accepted {
 		if err := in.check(ctx, queued, &a); err != nil {
 			return err
 		}
+	}
+	if size := min(a.Size(), largeRoom); size > usualSize {
+		release, err := in.large.take(queued, a.Publisher, size)
+		if err != nil {
+			return err
+		}
+		defer release()
 	}
 	r := &request{a, make(chan error, 1)}
 	in.mu.Lock()

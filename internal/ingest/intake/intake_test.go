@@ -27,6 +27,7 @@ type rig struct {
 	*intake.Intake
 	t              *testing.T
 	commitTakes    time.Duration
+	queryTakes     time.Duration
 	old            bool
 	steps, queries atomic.Int64
 }
@@ -46,7 +47,9 @@ func (r *rig) Commit(step control.Step, done func(control.Receipt, error)) {
 
 func (r *rig) Query(query []byte, done func(control.Answer, error)) {
 	r.queries.Add(1)
-	r.Conn.Query(query, done)
+	r.Conn.Query(query, func(answer control.Answer, err error) {
+		time.AfterFunc(r.queryTakes, func() { done(answer, err) })
+	})
 }
 
 func publisher(n int) peer.ID { return peer.ID(ledgertest.Name(n).Hash()) }
@@ -156,4 +159,53 @@ func TestLargeAnnouncesDoNotHoldUpUsualOnes(t *testing.T) {
 		}
 		flood.Wait()
 	})
+}
+
+// Announces are not signed, so the flood can be in any names.
+func TestAFloodOfLargeAnnouncesDoesNotHoldUpSmallerOnes(t *testing.T) {
+	addrs := func(n, size int) (all []string) {
+		for i := range n {
+			all = append(all, fmt.Sprintf("%0*d", size, i))
+		}
+		return all
+	}
+	for name, test := range map[string]struct {
+		publisher func(n int) int
+		addrs     []string
+		refused   bool
+	}{
+		"refused strangers":       {func(n int) int { return n + 1 }, addrs(28, 750), true},
+		"one publisher":           {func(int) int { return 1 }, addrs(28, 750), false},
+		"one, of the same size":   {func(int) int { return 1 }, addrs(12, 50), false},
+		"many publishers":         {func(n int) int { return n%420 + 1 }, addrs(28, 750), false},
+		"the provider's own name": {func(int) int { return 0 }, addrs(28, 750), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, 150*time.Millisecond)
+				r.queryTakes = r.commitTakes
+				var flood sync.WaitGroup
+				for ad := range 5 {
+					for n := range 800 {
+						large := wire.Announce{Publisher: publisher(test.publisher(n)), Ad: ledgertest.Name(fmt.Sprint(ad, "/", n)), Addrs: test.addrs, Open: !test.refused}
+						flood.Go(func() {
+							if err := r.Announce(t.Context(), large); test.refused && !errors.As(err, new(*wire.Refusal)) {
+								t.Errorf("a stranger got %v", err)
+							}
+						})
+					}
+					synctest.Wait()
+					began := time.Now()
+					if err := r.announce(0, ad, addrs(12, 50)...); err != nil || time.Since(began) > time.Second {
+						t.Errorf("announce %d got %v after %v", ad, err, time.Since(began))
+					}
+				}
+				flood.Wait()
+				// Those that gave up have left all the room.
+				if err := r.announce(0, 5, addrs(28, 750)...); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
 }
