@@ -40,6 +40,9 @@ type Estimator struct {
 	// held is what the node held at the last estimate, and added counts the entries since.
 	held  index.Spans
 	added uint64
+	// While outdated is set, the next estimate waits for the store to reach dueAt.
+	outdated bool
+	dueAt    index.Position
 }
 
 // NewEstimator returns one that knows nothing yet.
@@ -57,13 +60,26 @@ func (e *Estimator) outdatedBy(u store.Update, held index.Spans) bool {
 			e.added += uint64(run.Len())
 		}
 	}
-	return outdated || e.added > e.keys.Load()/index.Slots*uint64(held.Len())/keysPerResample
+	return outdated || e.outgrown(held)
 }
 
-// Update takes 0.1 to 0.5 ms, and may wait for the disk. Only the store's one writer calls it.
+func (e *Estimator) outgrown(held index.Spans) bool {
+	return e.added > e.keys.Load()/index.Slots*uint64(held.Len())/keysPerResample
+}
+
+// dueAfter counts a write that brings the store to a position, and reports whether Update should follow it. Each change that hides or
+// removes a provider has a write of its own, and a round may have thousands. So one estimate serves for all that is published by then.
+func (e *Estimator) dueAfter(u store.Update, held index.Spans, reached, published index.Position) bool {
+	if e.outdatedBy(u, held) && !e.outdated {
+		e.outdated, e.dueAt = true, published
+	}
+	return e.outdated && (reached >= e.dueAt || len(u.Imports)+len(u.Drop) > 0 || !slices.Equal(held, e.held) || e.outgrown(held))
+}
+
+// Update takes 0.1 to 0.5 ms, or several times that where most entries are hidden, and may wait for the disk. Only the store's one writer calls it.
 func (e *Estimator) Update(view store.View, entries int64, d manifest.Assignment) {
 	held := d.Held
-	e.held, e.added = held, 0
+	e.held, e.added, e.outdated = held, 0, false
 	if len(held) == 0 {
 		e.keys.Store(0)
 		return

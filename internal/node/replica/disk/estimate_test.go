@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +37,35 @@ func TestAnEstimateStandsUntilItMayBeOff(t *testing.T) {
 		if got := e.outdatedBy(store.Update{Changes: []index.Change{test.change}}, test.held); got != test.outdated {
 			t.Errorf("%s: outdated is %v", name, got)
 		}
+	}
+}
+
+func TestOneEstimateServesForAllThatIsPublished(t *testing.T) {
+	s, err := filestore.Open(vfs.NewMem(), "store", slog.New(slog.DiscardHandler))
+	storetest.Must(t, err)
+	defer s.Close()
+	view := s.View()
+	defer view.Release()
+	all := index.Spans{index.Everything}
+	e := Estimator{held: all}
+	var estimatedAt []index.Position
+	// Each round of 1,000 ends in a write with no changes. The node stays a round behind the published position.
+	for at := index.Position(1); at <= 6000; at++ {
+		var u store.Update
+		if at%1000 != 0 && at < 4500 {
+			u.Changes = []index.Change{{RemovedProviders: []index.ProviderNumber{1}}}
+		}
+		if e.dueAfter(u, all, at, min((at+1999)/1000*1000, 6000)) {
+			e.Update(view, 0, manifest.Assignment{Held: all, Wanted: all})
+			estimatedAt = append(estimatedAt, at)
+		}
+	}
+	if !slices.Equal(estimatedAt, []index.Position{2000, 4000, 6000}) {
+		t.Errorf("%d estimates, which begin at %v", len(estimatedAt), estimatedAt[:min(len(estimatedAt), 5)])
+	}
+	growth := index.Change{Runs: []index.Run{{Data: make([]byte, 1000*index.KeySize)}}}
+	if !e.dueAfter(store.Update{Changes: []index.Change{growth}}, all, 6001, 7000) || !e.dueAfter(store.Update{}, index.Spans{{Last: 1}}, 6002, 7000) {
+		t.Error("an estimate waits although the store has grown, or holds other slots")
 	}
 }
 

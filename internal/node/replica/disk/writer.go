@@ -189,7 +189,7 @@ func (w *writer) apply(write repair.Write) {
 	slotsBefore, slots := w.manifest.Maintained(), next.Maintained()
 	maySpill := !w.reserve.Spent // its room is for following the log
 	// A former view must not outlast the removed contexts of its write, whose older records it may have.
-	now := w.cfg.Env.Now()
+	now, published := w.cfg.Env.Now(), w.cfg.Catalog.Published()
 	w.jobs.run(storeQueue, func(view store.View) error {
 		if err := w.slotList.beforeWrite(w.cfg, slotsBefore, slots); err != nil {
 			return err
@@ -210,7 +210,7 @@ func (w *writer) apply(write repair.Write) {
 		if err := w.store.Apply(u); err != nil {
 			return err
 		}
-		if w.cfg.Estimator.outdatedBy(u, next.Held) {
+		if w.cfg.Estimator.dueAfter(u, next.Held, next.Position(), published) {
 			applied := w.store.View()
 			defer applied.Release()
 			w.cfg.Estimator.Update(applied, w.store.Stats().Entries, next.Assignment)

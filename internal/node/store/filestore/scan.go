@@ -157,8 +157,8 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 			}
 			if hidden {
 				buf.Skipped++
-				if !slices.Contains(buf.Hidden, m.Provider) {
-					buf.Hidden = append(buf.Hidden, m.Provider)
+				if at, listed := slices.BinarySearch(buf.Hidden, m.Provider); !listed {
+					buf.Hidden = slices.Insert(buf.Hidden, at, m.Provider)
 				}
 				continue
 			}
