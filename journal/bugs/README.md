@@ -16,6 +16,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [allow-of-content-never-denied](allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
+| [announces-outrun-the-sweep](announces-outrun-the-sweep.md) | Strangers' announces filled the members' disks. |
 | [another-index](another-index.md) | Readers took answers from another index. |
 | [archive-forks-and-lost-ends](archive-forks-and-lost-ends.md) | Copied members could end the real archive, and a restore could miss a lost end or take an acknowledgement back. |
 | [archive-log-omits-deletions](archive-log-omits-deletions.md) | `archive log` had no line for a provider that was deleted or hidden for silence. |
@@ -199,6 +200,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [killed-command-leaves-no-trace](killed-command-leaves-no-trace.md) | A killed command's order could go unlisted, or be undone unnoticed. |
 | [lab-relay-takes-node-port](lab-relay-takes-node-port.md) | The lab's relay had the port of the first node that a scenario added. |
 | [lagging-nodes-flood-their-link](lagging-nodes-flood-their-link.md) | Nodes that had missed some of the log flooded their link, and never caught up. |
+| [large-announces-starve-far-worker](large-announces-starve-far-worker.md) | A stranger's large announces got a provider's refused. |
 | [large-lookups-outlive-reader](large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
 | [large-slot-deadlock](large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
 | [large-steps-depose-every-leader](large-steps-depose-every-leader.md) | On narrow links, large steps deposed one leader after another. |
@@ -239,6 +241,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [lost-takeover-stops-lookups](lost-takeover-stops-lookups.md) | A restored catalog took its predecessor for its successor, and stopped all lookups. |
 | [malformed-block-starts-chain](malformed-block-starts-chain.md) | A malformed block was taken for the start of its chain. |
 | [many-removals-drop-metadata](many-removals-drop-metadata.md) | Past 1,024 removals in a round, `/metadata` forgot them at once. |
+| [mass-silence-stalls-others](mass-silence-stalls-others.md) | Thousands of silent providers delayed all acknowledgements. |
 | [member-cannot-find-members](member-cannot-find-members.md) | A member whose disk knew other members than its list never joined. |
 | [member-cannot-start-full](member-cannot-start-full.md) | A member could not start on a full disk. |
 | [member-exits-for-lack-of-room](member-exits-for-lack-of-room.md) | A member exited if a sync at its start found no space, or under a limit on file sizes. |
