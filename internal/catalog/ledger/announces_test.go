@@ -132,7 +132,7 @@ func TestMadeUpAnnouncesLeaveNothingForTheSweep(t *testing.T) {
 			first.Progress.Presence = wire.Present
 			send(first)
 			before := len(c.Rows())
-			positions, last := make([]index.Position, test.behind), 0
+			positions, last := make([]index.Position, test.behind+test.rounds), 0
 			for round := range test.rounds {
 				all := make(wire.Announces, test.batch)
 				for i := range all {
@@ -152,7 +152,7 @@ func TestMadeUpAnnouncesLeaveNothingForTheSweep(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				positions = append(positions, p.Contact.Position)
+				positions[round+test.behind] = p.Contact.Position
 				looked := ledgertest.Advance(uint64(round) + 1)
 				looked.Progress = test.progress
 				looked.Progress.Presence, looked.Progress.Served = wire.Present, positions[round]
