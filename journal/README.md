@@ -326,7 +326,9 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [stricter-generator](stricter-generator.md) | The chain generator excuses less, and found a false doubt about the order of mirrors. | |
 | [nodes-leads-and-limits](nodes-leads-and-limits.md) | Leads about nodes, and tests whose limits were restored. | |
 | [pages-of-one-state](pages-of-one-state.md) | Every page of a backup or of the orders names its state, and the reader checks it. | |
-| [what-a-reader-cannot-know](what-a-reader-cannot-know.md) | Why a reader cannot always tell a stopped copy or a `--same-index` restore, and why a relay can tell a group. | |
+| [what-a-reader-cannot-know](what-a-reader-cannot-know.md) | What it would cost to always tell a stopped copy or a `--same-index` restore, and to hide a lookup's group from a relay. | |
 | [copy-repairs](copy-repairs.md) | A local copy repairs small gaps, and starts over for large ones. | |
 | [transfers-on-narrow-links](transfers-on-narrow-links.md) | Only silence times a request out, so a transfer that moves finishes on any link. | |
 | [a-workers-budget](a-workers-budget.md) | A worker's memory and connections are shares of its real limits, taken before use. Each chain still costs about 60 kB. | |
+| [denied-changes](denied-changes.md) | Why the changes still have denied content that is advertised later | |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The fixes after 7273c2bc cost the main job nothing that could be measured. | |

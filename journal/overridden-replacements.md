@@ -27,6 +27,6 @@ That made a new way to lose content, which we saw before it ran. A copy of the f
 
 - The word was not final. Since [a 404 only postpones](postponed-entries.md), a stage that is `skipped` or `superseded` can be acknowledged just before its removal (`publish/room-is-made-of-postponed-stage`). The status now has `Owed` for that, and such a stage stays.
 - 206 random histories with quotas, lost blocks, restored copies and ab2859b0's command unlisted nothing. One ended in a wait for quota: a replacement that stopped just before its third stage holds its content twice.
-- ab2859b0's command, on a copy from before a second sending, removes the only context that has the content, and exits with 0. A new ID for each sending would avoid that, but each would leave its own pieces in the quota. The changelog warns of it.
+- ab2859b0's command, on a copy from before a second sending, removes the only context that has the content, and exits with 0. A new ID for each sending would avoid that, but each would leave its own pieces in the quota. [The index's status now stops it](bugs/earlier-publish-empties-context.md).
 
 **Tests.** `publish/restored-replace-unlists-all`, `publish/gathered-replacements-fill-quota`, and those in `test/publish_overridden_test.go`.

@@ -71,3 +71,5 @@ We took the archive's word out of `replacementsHeard`. That is one condition, an
 No rule keeps that promise and ends the wrong answer. Take two histories. In one, the power fails and the third node dies. In the other, two nodes are down and get replaced, and then members, workers and archive go back to before that, the two return, and the third and the successors are away. The replacement could write only to what ran at the time, which is all either rolled back or away. So every byte that can be read is the same in both, and so is the answer. Clocks do not help, since an operator can replace two nodes in less time than a power cut lasts.
 
 So the choice is between a wrong answer that takes two replacements, a rollback of the archive and three absent nodes, and an outage after every power cut that kills one node. The code still takes the first.
+
+A model that did not write the code checked this, and agreed where every disk that can be reached has gone back. It noted that going on after 10 s without an archive that cannot be reached is a choice: waiting for it, or for `catalog trust`, would close that case.

@@ -55,12 +55,7 @@ func TestNoReleaseEmptiesAContextFromACopyOfAFolderThatHasSinceMadeRoom(t *testi
 			expectFound(t, c, true, cids[0], cids[99])
 
 			o := run(t, program(t), "publish", "--ingest", ingest, "--dir", backup)
-			if t.Logf("%+v", o); name == "ab2859b0" {
-				if hushdexFind(t, "--index", c.URLs(auth.Node)[0], cids[0]).code != 1 {
-					t.Error("the bug is gone: drop this expected failure, and take it out of docs/known-issues.md")
-				}
-				return
-			} else if o.code == 0 {
+			if t.Logf("%+v", o); o.code == 0 {
 				t.Error("it reports a replacement that has not ended as done")
 			}
 			expectFound(t, c, true, cids[0], cids[99])

@@ -10,9 +10,10 @@ import (
 	"strings"
 	"time"
 
-	versions "github.com/hushdex/hushdex/internal/proto/version"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
+
+	versions "github.com/hushdex/hushdex/internal/proto/version"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/catalog/operator"

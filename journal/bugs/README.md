@@ -41,6 +41,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [branch-reindex-awaits-originals-publisher](branch-reindex-awaits-originals-publisher.md) | The reindex of an index made by `--until` can wait for a publisher that only the original had, until `catalog open --force`. |
 | [busy-chain-outruns-list](busy-chain-outruns-list.md) | After a late permission, a busy provider never started. |
 | [busy-context-starves-replacement](busy-context-starves-replacement.md) | A replacement never ended while its context was being added to. |
+| [busy-gateway-empties-fallback](busy-gateway-empties-fallback.md) | A gateway that was short of memory emptied a fallback's answer. |
 | [busy-gossip-drops-announces](busy-gossip-drops-announces.md) | One publisher's gossip made workers drop the announces of others. |
 | [busy-mirror-starves-rebuild](busy-mirror-starves-rebuild.md) | A rebuild never ended while two publishers kept advertising. |
 | [busy-reader-downs-haproxy](busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
@@ -53,6 +54,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [cached-head-undoes-removal](cached-head-undoes-removal.md) | A cached head made a reindex or a rebuild undo changes. |
 | [cancel-deletes-moved-copy](cancel-deletes-moved-copy.md) | A cancel had a move's target delete the only copies. |
 | [cancelled-mend-deletes-last-copy](cancelled-mend-deletes-last-copy.md) | A node deleted its group's last copy by a map that had been cancelled. |
+| [cap-empties-stock-answers](cap-empties-stock-answers.md) | Past a cap, IPNI's reader said that nobody had content. |
 | [caps-count-the-wrong-requests](caps-count-the-wrong-requests.md) | Caps missed retries and wide lookups, and counted a relay's downloads. |
 | [car-ends](car-ends.md) | `publish` took a part of a CAR stream for the whole. |
 | [catalog-learns-crowded-bucket](catalog-learns-crowded-bucket.md) | The catalog learnt that a crowded bucket had been asked for. |
@@ -103,6 +105,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [drained-group-stalls-metadata](drained-group-stalls-metadata.md) | `/metadata` gives no answer for unknown contexts if a drained group is stopped at once. |
 | [drill-blocks-real-restore](drill-blocks-real-restore.md) | After a drill, a sound archive was refused. |
 | [dropped-rows](dropped-rows.md) | Lists lost rows without a word. |
+| [earlier-publish-empties-context](earlier-publish-empties-context.md) | ab2859b0's `publish` emptied a context from a restored folder. |
 | [earlier-restore-loses-order](earlier-restore-loses-order.md) | After an earlier release's `--accept-rollback`, a second chain did not wait. |
 | [election-restarts-table-copy](election-restarts-table-copy.md) | Writing the table's copy to the archive starts again at each election. |
 | [elections-restart-reading](elections-restart-reading.md) | Frequent elections kept a large copy from ever counting. |
@@ -123,6 +126,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [failed-resolver-deletes-providers](failed-resolver-deletes-providers.md) | A failed resolver deleted providers that have a DNS name. |
 | [failed-sync-outlives-restart](failed-sync-outlives-restart.md) | After a failed sync and a restart, a power cut took all that was confirmed since. |
 | [failing-query-blocks-open](failing-query-blocks-open.md) | A server that fails every query kept a reindexed cluster closed. |
+| [fallback-lists-fill-gateway](fallback-lists-fill-gateway.md) | A fallback's long IPNI answers filled a gateway's memory. |
 | [fallback-success-becomes-502](fallback-success-becomes-502.md) | The gateway reported a published IPNS record as a failure. |
 | [false-success](false-success.md) | Five commands exited with 0 without doing what they said. |
 | [fetch-budget](fetch-budget.md) | One chain could take gigabytes of a worker's memory. |
@@ -161,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [full-worker-holds-removal-unseen](full-worker-holds-removal-unseen.md) | A worker's full disk held up removals while status was Healthy. |
 | [gaps-with-a-partial-mirror](gaps-with-a-partial-mirror.md) | Where a mirror spoke for only some providers, a chain waited for good at a removal, or hid content for a while. |
 | [gateway-cut-looks-whole](gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
+| [gateway-lends-private-copy](gateway-lends-private-copy.md) | A web page could read a keyed copy through a gateway that had no key. |
 | [gateways-filters-trust-too-much](gateways-filters-trust-too-much.md) | `--public-addrs` kept local names, and `--providers` trusted a line that was commented out. |
 | [going-back-drops-quota-reset](going-back-drops-quota-reset.md) | Going back in time dropped a reset that had lowered a quota. |
 | [going-back-drops-unlist](going-back-drops-unlist.md) | Going back in time dropped the command that had stopped a thief. |
@@ -196,6 +201,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [inner-volume-takes-table](inner-volume-takes-table.md) | A leader wrote the archive's table to a bare mount point. |
 | [interrupted-restore](interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
 | [ipni-readers](ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
+| [ipv6-address-stops-chain](ipv6-address-stops-chain.md) | An IPv6 address stopped its chain at a worker without IPv6. |
 | [kept-log-outlasts-its-group](kept-log-outlasts-its-group.md) | The log kept for a degraded group stayed after its recovery, and so ingestion stayed stopped. |
 | [killed-command-leaves-no-trace](killed-command-leaves-no-trace.md) | A killed command's order could go unlisted, or be undone unnoticed. |
 | [lab-relay-takes-node-port](lab-relay-takes-node-port.md) | The lab's relay had the port of the first node that a scenario added. |
@@ -349,6 +355,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [reindex-trusts-old-silence](reindex-trusts-old-silence.md) | A reindex trusted the backup's record of silence. |
 | [relay-mixes-indexes](relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
 | [relay-overrides-local-copy](relay-overrides-local-copy.md) | Lookups went to the index although the reader was given a local copy. |
+| [released-setups-are-refused](released-setups-are-refused.md) | New checks refused set-ups that were sound. |
 | [relieved-group-stays-full](relieved-group-stays-full.md) | After `group add` on disks that mostly held other files, the old group served nothing. |
 | [removal-drops-new-address](removal-drops-new-address.md) | After a skip, `--remove` silently dropped the new `--addr`. |
 | [removal-held-behind-addition](removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
@@ -374,6 +381,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [rereading-decides-anew](rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
 | [reset-after-fork-rejudges](reset-after-fork-rejudges.md) | A reset after a fork decided rights and skips anew. |
+| [restart-forgets-removals](restart-forgets-removals.md) | An orderly restart forgot the removals that had left no tombstone. |
 | [restart-forgets-stray](restart-forgets-stray.md) | After a restart, `Wait` confirmed a withdrawal whose content stayed listed. |
 | [restart-under-load-crashes-node](restart-under-load-crashes-node.md) | A node that started under load could crash with a nil pointer. |
 | [restart-unwatches-hung-url](restart-unwatches-hung-url.md) | A worker's restart let go-libipni's reader through to a URL that was known to hang. |
@@ -396,6 +404,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [restored-service-keeps-stray](restored-service-keeps-stray.md) | A restored service's removal was confirmed, and the content stayed listed. |
 | [restored-table-opens-empty](restored-table-opens-empty.md) | A restored table with a damaged manifest was deleted, and a new index said "nobody". |
 | [restored-third-stage-empties-context](restored-third-stage-empties-context.md) | A folder that was copied during a replacement removed the only copy of content. |
+| [retire-leaves-gateway-old-signer](retire-leaves-gateway-old-signer.md) | After `key retire`, a relayed gateway could keep the old signer. |
 | [retire-misses-processes](retire-misses-processes.md) | `credentials retire` missed exporters, detouring workers and replaced nodes. |
 | [retries-link-lookups](retries-link-lookups.md) | By holding back answers, the index could sort relayed lookups by reader. |
 | [retry-after-counts-as-silence](retry-after-counts-as-silence.md) | A publisher that asked for a pause was hidden as silent. |

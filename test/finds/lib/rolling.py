@@ -35,7 +35,7 @@ class MixedCluster(Cluster):
         return next(p.name for p in self.members if p.mesh == mesh)
 
     def await_version(self, version: int) -> None:
-        wait("cluster version %d" % version, lambda: self.status().get("rules", 0) >= version, 90, 0.05)
+        wait("cluster version %d" % version, lambda: self.status().get("rules") == version, 90, 0.05)
 
     def expect_healthy(self) -> None:
         expect(self.healthy, lambda: "not healthy: %s" % self.problems(), 90)

@@ -105,7 +105,7 @@ def going_back() -> None:
         say("the version is", c.status().get("rules"), "and these run:", [name for name in back if c[name].running()])
         c.shut_down(*back)
         c.start_with(HUSHDEX, *back)
-        c.await_version(7)
+        c.await_version(8)
         change(p, "second", remove="gone")
     c.expect_healthy()
     p.shows("first second")
@@ -126,7 +126,7 @@ def move() -> None:
         c["node-2"].signal(signal.SIGCONT)
         say("moving:", c.status().get("moving"))
         c.roll("node-3", "node-6", "ingest-2", "node-2")
-        c.await_version(7)
+        c.await_version(8)
         expect(lambda: not c.status().get("moving"), "the move does not end", 90)
     c.expect_healthy()
     p.shows("first second")
@@ -177,7 +177,7 @@ def archive() -> None:
     change(p, "fourth", remove="second")
     c.program = HUSHDEX
     c.roll(*c.named())
-    c.await_version(7)
+    c.await_version(8)
     change(p, "fifth", remove="third")
     restore_all(c, HUSHDEX, restore)
     p.shows("first fourth fifth", 60)
@@ -189,7 +189,7 @@ def until_before() -> None:
     c, p, restore = archived()
     point = c.status()["acknowledged"]
     c.roll("ingest-2")
-    c.await_version(7)
+    c.await_version(8)
     change(p, "fourth", remove="second")
     restore_all(c, HUSHDEX, [*restore[:-1], "--until", str(point), "--into", use_empty_archive(c, restore[3]), "--same-index"])
     p.shows("first second third", 60)
@@ -203,7 +203,7 @@ def way_back() -> None:
     c.back_up()
     shutil.copy(orders := c.dir + "/credentials/admin/orders", c.root + "/old-orders")
     c.roll("ingest-2")
-    c.await_version(7)
+    c.await_version(8)
     change(p, "fourth", remove="second")
     c.admin("content", "deny", *cids_of(p, "third"))
     c.program = c.released
@@ -265,7 +265,7 @@ def readers() -> None:
             found = sum(bool(json.loads(line).get("records")) for line in done.stdout.splitlines())
             expect(lambda: found == len(wanted), "after %s, %s says %s" % (name, argv, done.stdout[:300] + done.stderr))
         context = name
-    c.await_version(7)
+    c.await_version(8)
     p.awaits(p.chain.head)
 
 
@@ -291,7 +291,7 @@ def importing() -> None:
     wait("the import", asked.is_set, 30, 0.05)
     with p.throughout("first second"):
         c.roll(*c.named(), ready="/health")
-        c.await_version(7)
+        c.await_version(8)
         expect(lambda: old.poll(), "the release's command has not failed", 60)
         release()
         c.admin(*command)

@@ -177,7 +177,7 @@ def test():
             fresh = Provider(c)
             fresh.add("new")
             fresh.publish()
-        c.await_version(6 if CONTROL else 7)
+        c.await_version(6 if CONTROL else 8)
     states = each(lambda name: next(cases[name]))
     if REINDEX:
         expect(lambda: c.admin("catalog", "open", check=False).returncode == 0, lambda: str(c.admin("catalog", "open", check=False)), 60)

@@ -102,7 +102,7 @@ def rolling(c, announces):
         process.start()
         wait(process.name + " to be ready", lambda p=process: p.get("/ready")[0] == 200)
         time.sleep(1)
-    wait("the rise", lambda: c.status().get("rules", 0) >= 7)
+    wait("the rise", lambda: c.status().get("rules", 0) >= 8)
 
 
 def cut(c, announces):

@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/rows"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/wire"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/version"
 )
 
 // Anyone can replay a signed head, and an old one leads to content without its later removal. While
@@ -114,7 +115,7 @@ func NewRow(x *rows.Tx, publisher peer.ID, p *rows.Provider, op *wire.Op, sequen
 		Sequence: max(sequence, 1), Generation: x.Context(p.Number, ad.ContextID).Life(), Gap: gap.End,
 		Postponed: op.Action == wire.Postpone && !op.Noticed,
 	}
-	if row.Generation != 0 || ad.Extends {
+	if row.Generation != 0 || ad.Extends || row.Superseded != "" && index.IsTemporary(ad.ContextID) && x.Under(version.Eighth) {
 		row.ContextID = ad.ContextID
 	}
 	return row

@@ -141,10 +141,13 @@ func listAwaited(s *rows.State, ad cid.Cid, publisher peer.ID, m *history.Mark) 
 // withoutEntries returns the state of an applied advertisement whose entries lookups lack, and why.
 func withoutEntries(s *rows.State, row *history.Row) (wire.State, string) {
 	why := cmp.Or(row.Superseded, "its entries have come late, and lookups do not show them yet")
-	switch {
+	switch c := s.Context(row.Number, row.ContextID); {
+	case !row.Postponed && index.IsTemporary(row.ContextID) && len(c.Links) > 0:
+		// Told "superseded", release ab2859b0's `publish` would remove this context, which may be all that lists its content.
+		return wire.Skipped, "its entries were left out, and its context has those of another advertisement"
 	case !row.Postponed:
 		return wire.Superseded, why
-	case s.Context(row.Number, row.ContextID).Life() != row.Generation:
+	case c.Life() != row.Generation:
 		return wire.Superseded, "its context was removed before its entries came: " + why
 	}
 	return wire.Skipped, why + "; they are still asked for"

@@ -121,7 +121,7 @@ with Cluster(nodes=6, fronts=fronts, catalog_flags=["--format", form], archive=w
         load.do("revive", P=p, N=100)
     time.sleep(5)
     load.finish()
-    if c.healthy(90) is None or c.status().get("rules", 0) < 7:
+    if c.healthy(90) is None or c.status().get("rules", 0) < 8:
         load.note(c.cli("status")[1].split("PROVIDER")[0], fault="not-healthy(O29)")
     load.audit(c.nodes + c.fronts)
     result = load.judge("-timeline")

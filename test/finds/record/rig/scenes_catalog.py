@@ -22,7 +22,7 @@ def follower(c: Cluster) -> Process:
 
 
 def await_rise(c: Cluster, load: Load) -> None:
-    wait_until(load, lambda: c.status().get("rules", 0) >= 7, 90, "version-never-rises(N12)")
+    wait_until(load, lambda: c.status().get("rules", 0) >= 8, 90, "version-never-rises(N12)")
     load.note("the version has risen")
 
 
