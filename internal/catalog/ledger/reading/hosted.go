@@ -35,7 +35,7 @@ func checkHosted(x *rows.Tx, r Reading, op *wire.Op, why rejection) *wire.Refusa
 		}
 		return nil
 	}
-	doubt := ""
+	var doubt string
 	if r.mayBeReplayed(op) {
 		doubt = "it does not follow the provider's last advertisement"
 	} else if id := b.newExtended(ad); id != "" && !listed { // One that goes on a list is judged when it comes off.
