@@ -13,3 +13,5 @@ A faster sweep was not built: it would read every lasting mark in each pass, and
 **Cost.** An announce reads one more mark, unless the chain's cursor is at it, and up to five more rows if its publisher has a ring. A chain that cannot look into its announces still keeps up to 4,112 of them, with their marks. Nothing changes before the cluster version has risen.
 
 **Tests.** `TestMadeUpAnnouncesLeaveNothingForTheSweep`, `limits/announces-outrun-the-sweep`.
+
+With the fix, 650,000 announces in 22 rounds left 68 MiB free of 128, with no trend. Without it, a member's disk was full after 290,000. The script passes if only one member's disk fills, so look at the free space that it prints.
