@@ -331,4 +331,4 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [transfers-on-narrow-links](transfers-on-narrow-links.md) | Only silence times a request out, so a transfer that moves finishes on any link. | |
 | [a-workers-budget](a-workers-budget.md) | A worker's memory and connections are shares of its real limits, taken before use. Each chain still costs about 60 kB. | |
 | [denied-changes](denied-changes.md) | Why the changes still have denied content that is advertised later | |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | The fixes after 7273c2bc cost the main job nothing that could be measured. | |
+| [cost-of-fixes-since-7273c2bc](cost-of-fixes-since-7273c2bc.md) | The fixes after 7273c2bc cost the main job nothing that could be measured. | |

@@ -1,14 +1,16 @@
-# What the fixes after 7273c2bc cost the main job
+# What the fixes since 949f21bb cost
 
-`hushdex-lab bench lookup-cold --quick` ran in turn for 7273c2bc and 344fe501, each with its own lab, on an otherwise idle machine of 32 cores. The servers had two.
+Each row is three runs of `hushdex-lab bench NAME --quick`, in turn with 949f21bb, on 32 virtual cores of an AMD EPYC that ran nothing else. No answer was wrong.
 
-| Run | Lookups a second that the search found | Servers' CPU for a lookup at 32,000 a second | The host took |
+| NAME and unit | Commit | 949f21bb | With the fixes |
 |---|---|---|---|
-| 7273c2bc | 47,846 | 51.9 µs | little |
-| 344fe501 | 65,340 | 49.7 µs | little |
-| 7273c2bc | 61,944 | 54.2 µs | little |
-| 344fe501 | 54,943, which a second try did not hold | 58.1 µs | little |
-| 7273c2bc | 28,450 | Not reached | up to 2.8 cores |
-| 344fe501 | 38,851 | 56.9 µs | up to 0.7 cores |
+| `lookup-cold`, lookups a second per core | Before fde87d07 | 17,961, 21,757, 21,254 | 17,961, 27,563, 27,563 |
+| | f3294683 | 15,029, 17,814, 16,389 | 18,295, 19,951, 13,782 |
+| `lookup-private`, the same, with `--records-mib 0` after the fixes | Before fde87d07 | 4,247, 5,657, 5,187 | 3,364, 3,583, 3,003 |
+| `lookup-private`, with records kept on both sides | ddfb5711 | 5,187, 5,187, 4,757 | 4,247, 5,051, 6,169 |
+| | adca5b2f | 4,632, 6,006, 6,006 | 6,006, 5,187, 4,261 |
+| `uploads`, µs of CPU each | 12b3b0be | 499, 522, 583 | 479, 559, 596 |
+| | 0f3fe423 | 571, 564, 551 | 468, 519, 558 |
 
-The ranges overlap, so this shows no cost and no gain. Steps of 2 to 3 s cannot show a change of under a tenth.
+- **`lookup-private` lost a third with the gateway's default,** and its answers have seven times the bytes, since a relayed gateway now keeps no records. With `--records-mib`, the runs vary too much to show a cost: the last median was 14% lower, within the other's range.
+- **`lookup-cold` varies too much to show a cost.** Commit f3294683 no longer keeps a raised priority through bursts of ingestion, which helped at the standard size. That size has not been run again.

@@ -4,7 +4,7 @@
 
 | Option | Outcome |
 |---|---|
-| A third frozen copy | About 12,000 more lines, for four changed outcomes |
+| A third frozen copy | About 12,000 more lines, for a few changed outcomes |
 | A new encoding of all rows and steps | Every writer would need the version, since members must write the same bytes before the rise. |
 | **One ledger and one encoding, with `State.Under(version.Eighth)` where outcomes differ** | Built |
 
