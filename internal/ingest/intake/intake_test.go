@@ -129,9 +129,12 @@ func TestAQuietPublisherPassesAFlood(t *testing.T) {
 		if err := errors.Join(r.announceAll(3000, 0)...); err != nil {
 			t.Fatal(err)
 		}
+		time.Sleep(time.Second)
 		var flood sync.WaitGroup
-		flood.Go(func() { r.announceAll(3000, 1) })
-		synctest.Wait()
+		for _, publishers := range []int{1, 3000} { // Or the scheduler would decide whether the first batch is full, and so has a pause after it.
+			flood.Go(func() { r.announceAll(publishers, publishers) })
+			synctest.Wait()
+		}
 		began := time.Now()
 		if err := r.announce(-1, 0); err != nil || time.Since(began) > 2*r.commitTakes || r.Waiting() < 2000 {
 			t.Errorf("it got %v after %v, ahead of %d others", err, time.Since(began), r.Waiting())
