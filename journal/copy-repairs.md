@@ -24,5 +24,5 @@ Never repairing would have deleted about 150 lines of the copy, but not the expo
 
 ## What is left
 
-- A copy fetches about four scattered slots a second while the index changes. So allowing more than about 200 hashes at once in a large index, or one every second for a minute, makes copies refuse all lookups until they are through. Before, they refused only those slots. That was computed. In a later run, with one advertisement after another, 60 slots took 5.4 s, and 100 allows at one a second refused nothing and kept the lag under 5 s. `TestKnownIssueALargeAllowMakesACopyRefuseEveryLookup` shows the refusal with replies that take a second.
+- A repair that takes over 54 s makes a copy refuse all lookups until it is through. At first a copy fetched four slots a second while the index changed, so [800 allowed hashes were enough](bugs/allowed-list-stops-copies.md). Those now take 15 s. By computation the limit is about 3,000 hashes in a small index, and 800 in one of a billion entries. With 60 billion a slot has 28 MB, and a few dozen are enough.
 - The changes have the entries of denied content that is advertised after its denial. [An attempt to leave them out](denied-changes.md) failed.

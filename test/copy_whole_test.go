@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -16,7 +17,9 @@ import (
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/export"
 	"github.com/hushdex/hushdex/internal/export/localcopy"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -121,5 +124,79 @@ func TestALocalCopyTakesAnAllowedProviderFromABase(t *testing.T) {
 	}
 	if n := link.count("POST " + export.SlotsPath); n > 0 {
 		t.Errorf("copies had the exporter read %d parts from the nodes", n)
+	}
+}
+
+// In a busy index each reply waits for the exporter's next second, so a copy that asks for a few slots at a time runs out of its 54 s.
+// Here the link keeps the replies until all the slots have been asked for.
+func TestALocalCopyAsksForAllTheSlotsOfALargeAllowTogether(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 1})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes, order := p.hashes(60), []string{"--dir", c.Dir}
+	var slots index.Spans
+	for _, hash := range hashes {
+		slot := seal.ContentHash(hash).Second().Key().Slot()
+		order, slots = append(order, cidOf(hash)), slots.With(index.Span{First: slot, Last: slot})
+	}
+	p.add("c", "m", hashes)
+	p.publish()
+	succeed(t, append([]string{"content", "deny"}, order...)...)
+	awaitBase(t, c)
+	link := startMiddleman(t, c.URLs(local.Export)...)
+	copied := startCopy(t, c, "copy", link.URL)
+	awaitCopy(t, copied)
+
+	var replies atomic.Int64
+	together := make(chan struct{})
+	hold := func(r *http.Request, reply []byte, _ [][]byte) []byte {
+		if r.URL.Path == export.SlotsPath {
+			if replies.Add(1) == int64(len(slots)) {
+				close(together)
+			}
+			select {
+			case <-together:
+			case <-r.Context().Done():
+				replies.Store(math.MinInt64)
+			}
+		}
+		return reply
+	}
+	link.tamper.Store(&hold)
+	succeed(t, append([]string{"content", "allow"}, order...)...)
+	localtest.Eventually(t, func() error {
+		if n := replies.Load(); n < 0 {
+			t.Fatalf("the copy gave up waiting before it had asked for all %d slots", len(slots))
+		} else if n < int64(len(slots)) {
+			return fmt.Errorf("it has asked for %d of %d slots", n, len(slots))
+		}
+		return nil
+	})
+	awaitCopy(t, copied)
+	newReader(t, []string{copied.URL}).expect(hashes, p.record("c", "m"))
+}
+
+func TestALocalCopyFetchesOnlyTheSlotsOfASmallAllowedProvider(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Exporters: 1})
+	bad := newProvider(t, "bad", c.URLs(auth.Ingest)[0])
+	hashes := bad.hashes(3)
+	bad.add("c", "m", hashes)
+	bad.publish()
+	succeed(t, "provider", "deny", bad.id.String(), "--dir", c.Dir)
+	awaitBase(t, c)
+	link := startMiddleman(t, c.URLs(local.Export)...)
+	copies := []*local.Process{startCopy(t, c, "copy", link.URL), startCopyOf(t, localtest.SeventhRelease.Binary(t), c, "old", c.URLs(local.Export)[0])}
+	for _, each := range copies {
+		awaitCopy(t, each)
+		newReader(t, []string{each.URL}).expect(hashes)
+	}
+	succeed(t, "provider", "allow", bad.id.String(), "--dir", c.Dir)
+	for _, each := range copies {
+		awaitCopy(t, each)
+		newReader(t, []string{each.URL}).expect(hashes, bad.record("c", "m"))
+	}
+	if slices.ContainsFunc(link.requests(), func(r seenRequest) bool { return strings.Contains(r.text, "/bases/000002/") }) || link.count("POST "+export.SlotsPath) == 0 {
+		t.Error("the copy took a new base for three hashes")
 	}
 }

@@ -191,6 +191,9 @@ func (list Marks) Newest() (newest index.Position) {
 	return newest
 }
 
+// RepairShare says that a copy takes an allowed provider from a base, if it has entries in over a RepairShare-th of the slots.
+const RepairShare = 16
+
 // Withheld says that entries of some slots were left out, since they are taken down. Once its cause has ended, a copy must fetch those slots again.
 type Withheld struct {
 	Cause

@@ -3,7 +3,6 @@ package web
 import (
 	"fmt"
 	"io"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,12 +13,7 @@ func TestKnownIssueSlowReadersAtSeveralAddressesKeepADownloadWaiting(t *testing.
 	for addresses, delays := range map[int]bool{1: false, 16: true} {
 		synctest.Test(t, func(t *testing.T) {
 			const size, readers, patience = 1 << 20, 64, 15 * time.Second
-			s := start(t, Config{Handler: Standard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				for !HasSpareMemory(r, 0.4) {
-					time.Sleep(100 * time.Millisecond)
-				}
-				w.Write(noise[:size])
-			}), RequestCost)}, false)
+			s := start(t, Config{Handler: Standard(reservingHandler(size), RequestCost)}, false)
 			took := make(chan time.Duration, readers+1)
 			download := func(from string, rate int) time.Duration {
 				began, c := time.Now(), s.dialAs(from).send(get("/"))

@@ -15,6 +15,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [allow-leaves-provider-hidden](allow-leaves-provider-hidden.md) | `provider allow` left a provider hidden. |
 | [allow-of-content-never-denied](allow-of-content-never-denied.md) | `content allow` of a CID that was never denied exited with 0. |
 | [allow-rereads-everything](allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
+| [allow-stops-copy-on-full-disk](allow-stops-copy-on-full-disk.md) | An allow stopped a copy whose disk was full. |
+| [allowed-list-stops-copies](allowed-list-stops-copies.md) | Allowing a few hundred hashes made copies refuse every lookup. |
 | [announce-sets-status](announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
 | [announces-outrun-the-sweep](announces-outrun-the-sweep.md) | Strangers' announces filled the members' disks. |
 | [another-index](another-index.md) | Readers took answers from another index. |
@@ -438,6 +440,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [skipped-pieces-lost-at-reset](skipped-pieces-lost-at-reset.md) | The committed pieces of a skipped advertisement were lost at a reset or a reindex. |
 | [slow-answers-keep-frozen-relay](slow-answers-keep-frozen-relay.md) | Slow answers kept lookups at a frozen relay. |
 | [slow-copies-evict-each-other](slow-copies-evict-each-other.md) | Slow copies cut off each other's downloads. |
+| [slow-copies-starve-a-fast-one](slow-copies-starve-a-fast-one.md) | Three slow copies kept a fast one from its base. |
 | [slow-follower-copies](slow-follower-copies.md) | A member whose link is slower than the log grows copied the table again and again. |
 | [slow-leader-stays](slow-leader-stays.md) | A leader with a slow link or slow reads kept the lead. |
 | [slow-link-hedges](slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
@@ -478,6 +481,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [sweep-restarts-walk](sweep-restarts-walk.md) | The sweep kept a provider's second publisher from finishing its walk. |
 | [table-reads-other-columns](table-reads-other-columns.md) | A table's header named one column, and another was read. |
 | [thawed-follower-revives-node](thawed-follower-revives-node.md) | A thawed follower made a dead node look alive. |
+| [tiny-allow-restarts-copies](tiny-allow-restarts-copies.md) | Allowing a tiny provider made copies download everything. |
 | [trim-outruns-member](trim-outruns-member.md) | The members trimmed entries that a running member still needed. |
 | [trimmed-wipes-store](trimmed-wipes-store.md) | A node that was told that the log was trimmed deleted a store which nobody could replace. |
 | [unbounded-handlers](unbounded-handlers.md) | One address could keep a worker busy outside its queue, and fill the log with refused announces. |

@@ -249,7 +249,7 @@ func (s *series) writePiece(ctx context.Context, folder export.BaseFolder, span 
 	piece, _, err := ensure(ctx, s.files, folder.Piece(span.First), func() (piece export.Piece, _ [][]byte, _ error) {
 		for last := (export.Part{Link: export.Link{ID: lastRecords}, Next: index.Cursor{Key: span.Range().First}}); !last.Done; piece.Parts++ {
 			part, size, err := ensure(ctx, s.files, folder.Part(span.First, piece.Parts), func() (export.Part, [][]byte, error) {
-				part, pages, err := s.readPart(ctx, last.Next, span.Last, atLeast)
+				part, pages, err := s.readPart(ctx, last.Next, span.Last, atLeast, func([][]byte) {})
 				part.ID, part.Follows = newID(), last.ID
 				return part, pages, err
 			})

@@ -14,6 +14,9 @@ import (
 // Nodes keep what is taken down, so that an allow can bring it back. An export is public, so its pages leave that out,
 // and say so. A copy then fetches those slots again if the takedown is undone. See journal/local-copy.md.
 
+// fewSlots of a provider are named singly however narrow a part is, since that many can meet in one by chance.
+const fewSlots = 4
+
 // readPages returns a file's worth of entries as the nodes have them.
 func (s *series) readPages(ctx context.Context, request replication.EntriesRequest) (part export.Part, pages [][]byte, _ error) {
 	last := request.Last
@@ -35,7 +38,10 @@ func (s *series) readPages(ctx context.Context, request replication.EntriesReque
 }
 
 // readPart reads a file's worth of entries from the nodes, without those that are taken down. All pages leave the cluster through it.
-func (s *series) readPart(ctx context.Context, from index.Cursor, last index.Slot, atLeast index.Position) (part export.Part, pages [][]byte, _ error) {
+// It calls beforeWaiting once it has the pages, since it may then wait for the next sync.
+func (s *series) readPart(
+	ctx context.Context, from index.Cursor, last index.Slot, atLeast index.Position, beforeWaiting func(pages [][]byte),
+) (part export.Part, pages [][]byte, _ error) {
 	request, t := s.request(atLeast), takedowns{keys: map[index.Key]index.Generation{}}
 	for t.deniedProviders == nil || !t.cover(part) {
 		before, err := s.withhold.current(ctx, s)
@@ -46,6 +52,7 @@ func (s *series) readPart(ctx context.Context, from index.Cursor, last index.Slo
 		if part, pages, err = s.readPages(ctx, replication.EntriesRequest{Request: request, From: from, Last: last}); err != nil {
 			return part, nil, err
 		}
+		beforeWaiting(pages)
 		if t.deniedProviders, err = s.withhold.after(ctx, s, part.ReadAt.Newest()); err != nil {
 			return part, nil, err
 		}
@@ -108,15 +115,20 @@ func (t *takedowns) apply(pages [][]byte, span index.Span) (list []export.Withhe
 	if len(t.keys)+len(t.hidden) == 0 {
 		return nil, nil
 	}
-	slots := map[export.Cause]index.Span{}
+	slots := map[export.Cause][]index.Span{}
+	note := func(cause export.Cause, slot index.Slot) { // Entries come in the order of their keys.
+		if have := slots[cause]; len(have) == 0 || have[len(have)-1].Last != slot {
+			slots[cause] = append(have, index.Span{First: slot, Last: slot})
+		}
+	}
 	for i := range pages {
 		pages[i], err = t.filter.Filter(pages[i], func(e filestore.PageEntry) bool {
 			if provider := cmp.Or(e.Provider, t.owners[e.Generation]); t.hidden[provider] {
-				slots[export.Cause{Provider: provider}] = span
+				note(export.Cause{Provider: provider}, e.Key.Slot())
 				return false
 			}
 			if denial := t.keys[e.Key]; denial != 0 && !e.Denial {
-				slots[export.Cause{Denial: denial}] = index.Span{First: e.Key.Slot(), Last: e.Key.Slot()}
+				note(export.Cause{Denial: denial}, e.Key.Slot())
 				return false
 			}
 			return true
@@ -125,8 +137,12 @@ func (t *takedowns) apply(pages [][]byte, span index.Span) (list []export.Withhe
 			return nil, err
 		}
 	}
-	for cause, span := range slots {
-		list = append(list, export.Withheld{Cause: cause, Slots: index.Spans{span}})
+	for cause, spans := range slots {
+		// Copies keep these lists. They take such a provider from a base, so they need not know its slots.
+		if cause.Provider != 0 && len(spans) > max(fewSlots, span.Len()/export.RepairShare) {
+			spans = []index.Span{span}
+		}
+		list = append(list, export.Withheld{Cause: cause, Slots: index.Spans(nil).With(spans...)})
 	}
 	return list, nil
 }

@@ -9,7 +9,10 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hushdex/hushdex/internal/access"
 	"github.com/hushdex/hushdex/internal/archive/objects"
@@ -28,6 +31,8 @@ const (
 	filesAtOnce, partsAtOnce = 8, 8
 	// partsPerAddress leaves turns for others, since a part can keep its turn until the next sync.
 	partsPerAddress = 4
+	// parkedBytes bounds the parts that wait for that without a turn.
+	parkedBytes = 16 << 20
 	// maxWaiting bounds the requests of each kind that have or wait for a turn. One address may have half.
 	maxWaiting = 1024
 )
@@ -39,7 +44,7 @@ var publicName = regexp.MustCompile(`^` + export.Root + `[a-z0-9]{26}/(?:changes
 func (e *Exporter) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+export.HeadPath, e.handle(serveHead))
-	mux.Handle("POST "+export.SlotsPath, e.handle(inTurns(newTurns(partsAtOnce, partsPerAddress), memoryForRepairs, serveSlots)))
+	mux.Handle("POST "+export.SlotsPath, e.handle(inTurns(newTurns(partsAtOnce, partsPerAddress), memoryForRepairs, slotsHandler())))
 	files := newTurns(filesAtOnce, filesAtOnce)
 	mux.Handle("GET /"+export.Root, e.handle(inTurns(files, memoryForChanges, serveFile)))
 	mux.Handle("GET /"+export.Root+"{series}/bases/", e.handle(inTurns(files, memoryForBases, serveFile)))
@@ -114,20 +119,28 @@ func wantedPart(w http.ResponseWriter, r *http.Request, body []byte) []byte {
 	return body[first:]
 }
 
-// A memoryRule reports whether there is memory for the reply to a request that has waited some time.
-type memoryRule func(r *http.Request, waited time.Duration) bool
+// A memoryRule reports whether there is memory for the reply to a request that has waited some time. If so, release must follow once the reply is ready.
+type memoryRule func(r *http.Request, waited time.Duration) (release func(), ok bool)
 
 // A download waits, and cuts nobody off. Each kind has a share of the server's memory, so that slow downloads of bases delay no repair, and neither delays the changes.
-func memoryForBases(r *http.Request, _ time.Duration) bool   { return web.HasSpareMemory(r, 0.4) }
-func memoryForRepairs(r *http.Request, _ time.Duration) bool { return web.HasSpareMemory(r, 0.55) }
-
-// Copies refuse lookups if they lack changes, so in the end those take the memory of connections that have stalled.
-func memoryForChanges(r *http.Request, waited time.Duration) bool {
-	return web.HasSpareMemory(r, 0.7) || waited >= requestTimeout/2 && web.HasMemoryFor(r)
+func memoryForBases(r *http.Request, _ time.Duration) (func(), bool) {
+	return web.ReserveSpareMemory(r, 0.4, fileSize)
 }
 
+func memoryForRepairs(r *http.Request, _ time.Duration) (func(), bool) {
+	return func() {}, web.HasSpareMemory(r, 0.55)
+}
+
+// Copies refuse lookups if they lack changes, so in the end those take the memory of connections that have stalled.
+func memoryForChanges(r *http.Request, waited time.Duration) (func(), bool) {
+	return func() {}, web.HasSpareMemory(r, 0.7) || waited >= requestTimeout/2 && web.HasMemoryFor(r)
+}
+
+// A turnHandler may end its turn before it returns.
+type turnHandler func(ctx context.Context, s *series, r *http.Request, header http.Header, endTurn func()) ([]byte, error)
+
 // inTurns runs a few requests at a time, and only while there is memory for their answers.
-func inTurns(turns *turns, hasMemory memoryRule, h handler) handler {
+func inTurns(turns *turns, hasMemory memoryRule, h turnHandler) handler {
 	waiting := web.NewGate(maxWaiting)
 	return func(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error) {
 		if !waiting.Enter(web.NetworkOf(r)) {
@@ -139,9 +152,11 @@ func inTurns(turns *turns, hasMemory memoryRule, h handler) handler {
 			if err != nil {
 				return nil, errBusy
 			}
-			if hasMemory(r, time.Since(arrived)) {
-				defer release()
-				return h(ctx, s, r, header)
+			if releaseMemory, ok := hasMemory(r, time.Since(arrived)); ok {
+				endTurn := sync.OnceFunc(release)
+				defer endTurn()
+				defer releaseMemory()
+				return h(ctx, s, r, header, endTurn)
 			}
 			if release(); !pause(ctx, declinePause) {
 				return nil, errBusy
@@ -163,7 +178,26 @@ func serveHead(ctx context.Context, s *series, r *http.Request, _ http.Header) (
 	return export.Sign(s.key, export.HeadName(nonce), export.Head{Series: s.Series, Last: last, First: s.oldest(), Base: s.offered()}), nil
 }
 
-func serveSlots(ctx context.Context, s *series, r *http.Request, _ http.Header) ([]byte, error) {
+// slotsHandler lets a part wait for the next sync without its turn, while there is room. Otherwise a copy would get four slots a second.
+func slotsHandler() turnHandler {
+	parked := semaphore.NewWeighted(parkedBytes)
+	return func(ctx context.Context, s *series, r *http.Request, _ http.Header, endTurn func()) ([]byte, error) {
+		var held int64
+		defer func() { parked.Release(held) }()
+		return serveSlots(ctx, s, r, func(pages [][]byte) {
+			var size int64
+			for _, page := range pages {
+				size += int64(len(page))
+			}
+			if held == 0 && parked.TryAcquire(size) {
+				held = size
+				endTurn()
+			}
+		})
+	}
+}
+
+func serveSlots(ctx context.Context, s *series, r *http.Request, beforeWaiting func(pages [][]byte)) ([]byte, error) {
 	var request export.SlotsRequest
 	if json.NewDecoder(r.Body).Decode(&request) != nil || request.From.Key.Slot() > request.Last || request.From.Generation > index.MaxGeneration {
 		return nil, errBadRequest
@@ -182,7 +216,7 @@ func serveSlots(ctx context.Context, s *series, r *http.Request, _ http.Header) 
 			return nil, errBadRequest
 		}
 	}
-	part, pages, err := s.readPart(ctx, request.From, request.Last, since.Mark.Position)
+	part, pages, err := s.readPart(ctx, request.From, request.Last, since.Mark.Position, beforeWaiting)
 	if err == nil {
 		err = s.confirm(ctx, part.ReadAt, since)
 	}
@@ -195,7 +229,7 @@ func serveSlots(ctx context.Context, s *series, r *http.Request, _ http.Header) 
 }
 
 // serveFile checks a file before it lets caches keep it for good.
-func serveFile(ctx context.Context, s *series, r *http.Request, header http.Header) ([]byte, error) {
+func serveFile(ctx context.Context, s *series, r *http.Request, header http.Header, _ func()) ([]byte, error) {
 	name := r.URL.Path[1:]
 	numbers := publicName.FindStringSubmatch(name)
 	if numbers == nil || name[:len(s.Folder())] != s.Folder() {

@@ -241,13 +241,14 @@ func (d *data) show() error {
 		return nil
 	}
 	view := d.store.View()
-	r := s.reviewWithheld(view)
+	r := s.reviewWithheld(view, s.newestBase(d.confirmed))
 	view.Release()
 	if d.allowed.Store(&r.allowed); len(r.allowed) > 0 { // The store is kept, since they may be denied again before a base has them.
 		return nil
 	} else if len(r.kept) < len(s.Withheld) {
 		if s.Withheld = r.kept; len(r.lacking) > 0 {
-			return d.lose(r.lacking, s)
+			_ = d.save(func() error { return d.lose(r.lacking, s) }) // flushIfDue reports a failure, and the next head tries again.
+			return nil
 		} else if err := d.write(store.Update{}, s); err != nil {
 			return err
 		}
@@ -283,10 +284,19 @@ func (d *data) flushIfDue() (full bool, _ error) {
 	if d.unflushed == 0 || d.unflushed < flushSize && time.Since(d.dirtyAt) < flushAge && !d.store.Pressure().Flush {
 		return false, nil
 	}
-	if d.failure = d.store.Flush(); d.failure == nil {
+	err := d.save(d.store.Flush)
+	return d.unflushed >= flushSize, err
+}
+
+// save runs a flush, or a write that is one, unless one has just failed. The store stays usable, so a copy outlasts a full disk. It needs d.writing.
+func (d *data) save(flush func() error) error {
+	if time.Since(d.failedAt) < retryPause {
+		return d.failure
+	}
+	if d.failure = flush(); d.failure == nil {
 		d.unflushed = 0
 	} else {
 		d.failedAt = time.Now()
 	}
-	return d.unflushed >= flushSize, d.failure
+	return d.failure
 }

@@ -26,8 +26,13 @@ const (
 	importSize = 2 << 30
 	// liveTries is how often the exporter is asked for one part from the nodes.
 	liveTries = 3
-	// livePieces is how many the exporter is asked to read from the nodes, before the copy looks for a newer base again.
-	livePieces, livePiecesAtOnce = 64, 4
+	// A repair asks for about liveBytes at once, in a number of requests between these bounds.
+	liveBytes                       = 16 << 20
+	leastLiveAtOnce, mostLiveAtOnce = 4, 128
+	// liveRounds is how often it does so, before the copy looks for a newer base again.
+	liveRounds = 16
+	// spansPerPiece is the most requests that a repair makes in one piece. Past that, it makes one for them all.
+	spansPerPiece = 64
 	// storeEvery spaces the writes that take pieces, each of which is a flush.
 	storeEvery = time.Second
 )
@@ -46,7 +51,7 @@ func (c *Copy) fill(ctx context.Context, d *data) error {
 		if len(s.missing()) == 0 || s.RecordFiles < s.Base.RecordFiles || s.At.Mark.Position < s.Base.ReadAt.Newest() {
 			continue
 		}
-		f := filler{Copy: c, data: d, head: h}
+		f := filler{Copy: c, data: d, head: h, retrying: backoff > retryPause}
 		pieces, atOnce := f.plan(s)
 		fetchErr, err := f.run(ctx, pieces, atOnce)
 		if err != nil {
@@ -78,6 +83,8 @@ type filler struct {
 	*Copy
 	data *data
 	head *head
+	// retrying is set if the last attempt failed, as it does when the exporter is busy.
+	retrying bool
 	// live is set if the parts come from the nodes, which must have reached atLeast.
 	live    bool
 	atLeast index.Position
@@ -97,7 +104,10 @@ func (f *filler) plan(s *state) (pieces []index.Span, atOnce int) {
 	// The store's own position would do too, but lookups can slow the store, and the request would show that.
 	f.live, f.atLeast = true, max(s.LostAt, s.Base.ReadAt.Newest())
 	pieces = requestsFor(s.missing(), s.newestBase(f.head))
-	return pieces[:min(len(pieces), livePieces)], livePiecesAtOnce
+	if atOnce = leastLiveAtOnce; !f.retrying {
+		atOnce = requestsAtOnce(pieces, s.newestBase(f.head))
+	}
+	return pieces[:min(len(pieces), liveRounds*atOnce)], atOnce
 }
 
 // run fetches and stores pieces until one fails, and returns why. Its second error is that of the store.

@@ -13,8 +13,8 @@ import (
 const (
 	stateVersion = 1
 	// No cache can serve a repair, and all copies share the exporter's few turns for them. So a base
-	// is taken in place of one that has over a repairShare-th of the slots, and over repairBytes. See journal/copy-repairs.md.
-	repairShare = 16
+	// is taken in place of one that has over repairSlots, and over repairBytes. See journal/copy-repairs.md.
+	repairSlots = index.Slots / export.RepairShare
 	repairBytes = spareRoom
 )
 
@@ -84,7 +84,7 @@ func (s *state) newestBase(h *head) *export.Base {
 // requestsFor returns the spans in which to fetch some slots from the nodes.
 func requestsFor(slots index.Spans, newest *export.Base) (spans []index.Span) {
 	for _, piece := range newest.Pieces(slots) {
-		if part := slots.Within(index.Spans{piece}); len(part) > livePieces { // Many small requests would take longer.
+		if part := slots.Within(index.Spans{piece}); len(part) > spansPerPiece { // Many small requests would take longer.
 			spans = append(spans, index.Span{First: part[0].First, Last: part[len(part)-1].Last})
 		} else {
 			spans = append(spans, part...)
@@ -93,9 +93,18 @@ func requestsFor(slots index.Spans, newest *export.Base) (spans []index.Span) {
 	return spans
 }
 
+// requestsAtOnce returns how many of a repair's requests may be under way. In an index that changes, a reply takes a second or two however small it is.
+func requestsAtOnce(spans []index.Span, newest *export.Base) int {
+	widest := 1
+	for _, span := range spans {
+		widest = max(widest, span.Len())
+	}
+	return int(min(max(liveBytes/(newest.EntryBytes/index.Slots*int64(widest)+1), leastLiveAtOnce), mostLiveAtOnce))
+}
+
 // tooMuchToRepair reports whether some slots are better had from a base than from the nodes.
 func tooMuchToRepair(slots index.Spans, newest *export.Base) bool {
-	return slots.Len() > index.Slots/repairShare && newest.EntryBytes/index.Slots*int64(slots.Len()) > repairBytes
+	return slots.Len() > repairSlots && newest.EntryBytes/index.Slots*int64(slots.Len()) > repairBytes
 }
 
 // withhold adds to Withheld, which has one item for each cause.
@@ -114,6 +123,9 @@ func (s *state) withhold(more []export.Withheld) {
 		} else {
 			places[w.Cause], s.Withheld = len(s.Withheld), append(s.Withheld, w)
 		}
+		if all := &s.Withheld[places[w.Cause]]; all.Provider != 0 && all.Slots.Len() > repairSlots { // It needs a base anyway, and every write saves this list.
+			all.Slots = allSlots
+		}
 	}
 }
 
@@ -122,11 +134,11 @@ type review struct {
 	// kept is the takedowns that still hold, and lacking the slots that lack entries since theirs has ended.
 	kept    []export.Withheld
 	lacking index.Spans
-	// allowed is the providers whose denial has ended, if they have entries in more than repairShare of the slots.
+	// allowed is the providers whose denial has ended, if a repair would fetch more than repairSlots for them.
 	allowed []index.ProviderNumber
 }
 
-func (s *state) reviewWithheld(view store.View) (r review) {
+func (s *state) reviewWithheld(view store.View, newest *export.Base) (r review) {
 	var ofProviders, ofContent []index.Span
 	for _, w := range s.Withheld {
 		switch provider, exists := view.Provider(w.Provider); {
@@ -139,7 +151,7 @@ func (s *state) reviewWithheld(view store.View) (r review) {
 			r.kept = append(r.kept, w)
 		}
 	}
-	if r.lacking = r.lacking.With(ofProviders...); r.lacking.Len() <= index.Slots/repairShare {
+	if r.lacking = r.lacking.With(ofProviders...); r.lacking.With(requestsFor(r.lacking, newest)...).Len() <= repairSlots {
 		r.allowed = nil
 	}
 	r.lacking = r.lacking.With(ofContent...)
