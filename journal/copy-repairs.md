@@ -24,5 +24,5 @@ Never repairing would have deleted about 150 lines of the copy, but not the expo
 
 ## What is left
 
-- A repair that takes over 54 s makes a copy refuse all lookups until it is through. At first a copy fetched four slots a second while the index changed, so [800 allowed hashes were enough](bugs/allowed-list-stops-copies.md). Those now take 15 s. By computation the limit is about 3,000 hashes in a small index, and 800 in one of a billion entries. With 60 billion a slot has 28 MB, and a few dozen are enough.
+- A repair that takes over 54 s makes a copy refuse all lookups until it is through. At first a copy fetched four slots a second while the index changed, so [800 allowed hashes were enough](bugs/allowed-list-stops-copies.md). Those now take 15 s. By computation the limit is about 3,000 hashes in a small index, and 800 in one of a billion entries. With 60 billion a slot has 28 MB, and a few dozen are enough. `TestKnownIssueALargeAllowMakesACopyRefuseEveryLookup` shows it with a slow link.
 - The changes have the entries of denied content that is advertised after its denial. [An attempt to leave them out](denied-changes.md) failed.

@@ -55,11 +55,12 @@ func reservingHandler(size int) http.Handler {
 	})
 }
 
-// The sizes are an exporter's, scaled to the test server's memory.
+// The sizes are a quarter of an exporter's.
 func TestSlowDownloadsAtAFewAddressesLeaveRoomForAFastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const size, addresses, each = 256 << 10, 3, 12
+		const size, addresses, each = 1 << 20, 3, 12
 		s := start(t, Config{Handler: Standard(reservingHandler(size), RequestCost)}, false)
+		s.conns.maxHeld = 64 << 20
 		var slow sync.WaitGroup
 		download := func(c *rawClient, rate int) {
 			_, _ = io.CopyN(io.Discard, slowReader{c.Conn, rate}, size) // Only the wait matters.
