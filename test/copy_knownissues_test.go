@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,8 +65,8 @@ func TestKnownIssueTheChangesHaveDeniedContentThatIsAdvertisedLater(t *testing.T
 	}
 }
 
-// A copy asks for four slots at a time, and in a busy index a reply waits for the exporter's next second. Here
-// the link adds that second, and the copy's clock runs faster, so that 60 slots stand for 600.
+// In a large index a slot has megabytes, so a repair takes as long as the link needs. Here
+// the link passes four slots a second, and the copy's clock runs faster, so that 60 slots stand for 600.
 func TestKnownIssueALargeAllowMakesACopyRefuseEveryLookup(t *testing.T) {
 	t.Parallel()
 	const speed = 10
@@ -88,9 +89,12 @@ func TestKnownIssueALargeAllowMakesACopyRefuseEveryLookup(t *testing.T) {
 	inBackground(t, func(ctx context.Context) { check(copied.Run(ctx, must(net.Listen("tcp", "127.0.0.1:0")))) })
 	localtest.Eventually(t, copied.Ready)
 
+	var sending sync.Mutex
 	delay := func(r *http.Request, reply []byte, _ [][]byte) []byte {
 		if r.URL.Path == export.SlotsPath {
-			time.Sleep(time.Second)
+			sending.Lock()
+			defer sending.Unlock()
+			time.Sleep(time.Second / 4)
 		}
 		return reply
 	}
