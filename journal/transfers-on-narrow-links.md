@@ -12,6 +12,8 @@ The mesh says whether a message is part of the way across a connection, and has 
 - **Queries and backups have a third connection,** so their replies delay neither heartbeats nor steps.
 - **A step that waits for the members' links** moves nothing on the worker's. So the leader says twice a second that it is under way, in a frame that 7273c2bc ignores.
 
+A transfer that only crawls [tries another way](bugs/slow-way-is-never-left.md).
+
 ## Options
 
 | Option | Outcome |

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/publish"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -204,5 +206,52 @@ func TestAWorkerSaysSoIfNoLargeReplyReachesIt(t *testing.T) {
 		if s.w.Run(2 * time.Second); stuck() {
 			t.Error("it is still stuck")
 		}
+	}
+}
+
+func TestStepsLeaveAWayThatCrawls(t *testing.T) {
+	s := newStage(t)
+	client := s.startClient("worker", auth.Ingest, s.members...)
+	p, _ := s.leader()
+	s.w.Narrow([]*world.Process{client.process}, []*world.Process{p}, 500_000)
+	s.expectPromptSteps(client)
+}
+
+// expectPromptSteps commits what takes minutes on a link that crawls.
+func (s *stage) expectPromptSteps(client *stagedClient) {
+	s.Helper()
+	left := 8
+	var commit func(control.Receipt, error)
+	commit = func(_ control.Receipt, err error) {
+		if err == nil {
+			left--
+		}
+		if left > 0 {
+			client.Commit(control.Step{Command: make([]byte, 1<<20)}, commit)
+		}
+	}
+	commit(control.Receipt{}, control.ErrBusy)
+	s.within(30*time.Second, "the steps are committed", func() bool { return left == 0 })
+}
+
+func TestALeaderThatCrawlsGivesWayAfterOneThatLostLargePackets(t *testing.T) {
+	s := newStage(t)
+	p, first := s.leader()
+	s.w.LoseBulk([]*world.Process{p}, s.members)
+	s.within(15*time.Second, "the first leader has given way", func() bool { return !first.leading() })
+	s.w.MendBulk()
+	s.w.Run(40 * time.Second)
+	p, _ = s.leader()
+	s.w.Narrow([]*world.Process{p}, s.members, 800_000)
+	s.expectPromptSteps(s.startClient("worker", auth.Ingest, s.members...))
+}
+
+func TestStatusBlamesTheLinksWhileTheLogCrawls(t *testing.T) {
+	s := newStage(t)
+	s.narrowUplinks(narrow)
+	s.startClient("worker", auth.Ingest, s.members...).Commit(control.Step{Command: make([]byte, 4<<20)}, func(control.Receipt, error) {})
+	s.w.Run(publish.StallAfter + time.Second)
+	if _, l := s.leader(); !strings.Contains(l.stalled(), "links") {
+		t.Errorf("status says %q", l.stalled())
 	}
 }

@@ -114,6 +114,9 @@ func (l *leader) stalled() string {
 		return "the catalog's leader cannot write, so free space on the members' disks, or repair them: " + trouble
 	}
 	if l.env.Now()-l.committingAt >= publish.StallAfter {
+		if l.member.Replicating() {
+			return "the log is still on its way to the catalog's other members, so check the leader's links to them"
+		}
 		return "a majority of the catalog's members is not writing the log, so free space on the members' disks, or repair them"
 	}
 	var reasons []string

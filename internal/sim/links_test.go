@@ -164,3 +164,28 @@ func TestATransferCrossesANarrowLinkOnce(t *testing.T) {
 		})
 	}
 }
+
+// Each sender in turn is the slow one, since receivers pick theirs by chance.
+func TestATransferLeavesASenderThatCrawls(t *testing.T) {
+	for _, name := range []string{"feeds", "repair"} {
+		for slow := range 3 {
+			t.Run(fmt.Sprint(name, " ", slow), func(t *testing.T) {
+				t.Parallel()
+				tr, w := transfers[name], world.New(1)
+				defer w.Close()
+				c := quietClusterOf(t, w, shape{Format: index.IPNI, Members: 3, Retention: tr.retention, Pace: time.Second, Grown: true}, 6, 3)
+				receivers, senders := tr.prepare(c), c.members[slow:slow+1]
+				if name == "repair" {
+					senders = nil
+					for _, g := range c.status.Map.Groups {
+						senders = append(senders, c.nodes[slices.IndexFunc(c.nodes, func(p *world.Process) bool { return string(p.Addr) == g.Nodes[slow].Mesh })])
+					}
+				}
+				link := w.Narrow(senders, receivers, tr.narrow/2)
+				if !w.RunUntil(10*time.Second, every(w, tr.begin(c, receivers))) {
+					t.Errorf("it has not ended, and the slow link has carried %d bytes", link.Carried)
+				}
+			})
+		}
+	}
+}

@@ -455,6 +455,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [slow-readers-fill-relay](slow-readers-fill-relay.md) | Twenty addresses that read slowly could fill a relay. |
 | [slow-relay-hides-second-index](slow-relay-hides-second-index.md) | A relayed reader said "nobody" when the right relays were slow or down. |
 | [slow-stranger](slow-stranger.md) | A stranger who replayed old heads slowly stalled chains. |
+| [slow-way-is-never-left](slow-way-is-never-left.md) | One slow link set the pace, although a fast way existed. |
 | [slower-nodes-never-regain-lease](slower-nodes-never-regain-lease.md) | Slow or distant nodes got no lease for as long as advertisements kept coming. |
 | [small-copy-fails-under-ready](small-copy-fails-under-ready.md) | A relayed gateway whose `--records-mib` is too small fails most lookups, while `/ready` succeeds. |
 | [small-faults-of-until-and-verify](small-faults-of-until-and-verify.md) | Four small faults of `restore --until` and `archive verify`. |

@@ -16,8 +16,10 @@ const (
 	// While no message on it is within lateBulk of the other lane, it must bring busyBulk bytes in blockedTicks, whole messages
 	// or not. Less is a crawl, and no overload. A link of 2 Mbit/s brings each of two members almost twice that.
 	lateBulk, busyBulk = 2 * time.Second, 320 << 10
-	// For lenientFor after a member has given way for its link, it takes no other for crawling. So the lead does not circle among equally slow links.
+	// For lenientFor after a member has given way for a link that crawled, it takes no other for crawling. So the lead does not circle among equally slow links.
 	lenientFor = 10 * time.Minute
+	// A link that takes crawledBytes in crawledTicks crawls. One that takes less passes no large message.
+	crawledBytes, crawledTicks = 2 * probeSize, 3 * secondTicks
 )
 
 // A bulkLane is what a member knows of that lane from one peer.
@@ -28,6 +30,9 @@ type bulkLane struct {
 	// passedAt is the tick at which it was last found to work, or at which this incarnation was first heard. It had then brought so many bytes.
 	passedAt int
 	received uint64
+	// sentAt is the tick at which the lane to the peer had taken another crawledBytes, and sent in all.
+	sentAt int
+	sent   uint64
 }
 
 func (m *Member) probeAll() {
@@ -48,7 +53,7 @@ func (m *Member) noteBulk(p *peer, from loop.Addr, e envelope) {
 
 // tickBulk counts the bytes of messages that are late, or still arriving.
 func (m *Member) tickBulk() {
-	lenient := m.shunnedUntil != 0 && m.env.Now() < m.shunnedUntil+lenientFor
+	lenient := m.env.Now() < m.lenientUntil
 	for p := range m.others() {
 		b, progress := &p.bulk, m.env.Progress(p.bulk.from, loop.Bulk)
 		if b.passedAt == m.ticks-1 || progress.Received < b.received {
@@ -56,6 +61,21 @@ func (m *Member) tickBulk() {
 		}
 		if came := progress.Received - b.received; came >= busyBulk || lenient && came > 0 && progress.Moving {
 			b.passedAt, b.received = m.ticks, progress.Received
+		}
+		if sent := m.env.Progress(p.addr, loop.Bulk).Sent; sent >= b.sent+crawledBytes {
+			b.sentAt, b.sent = m.ticks, sent
+		} else {
+			b.sent = min(b.sent, sent)
+		}
+	}
+}
+
+// noteGivingWay follows a leader's stepping down for its link. One that passed no large message says nothing of how fast the others' are.
+func (m *Member) noteGivingWay() {
+	m.shunnedUntil = m.env.Now() + shunFor
+	for p := range m.others() {
+		if m.ticks-p.bulk.sentAt < crawledTicks {
+			m.lenientUntil = m.shunnedUntil + lenientFor
 		}
 	}
 }

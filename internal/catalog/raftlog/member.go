@@ -113,6 +113,8 @@ type Member struct {
 	ticks      int
 	// Until shunnedUntil it leads only as a last resort.
 	shunnedUntil time.Duration
+	// Until lenientUntil it takes no leader for crawling.
+	lenientUntil time.Duration
 	// pastCommits has the commit index at the start of each of the last seconds, oldest first.
 	pastCommits [3]uint64
 

@@ -55,7 +55,7 @@ func (m *Member) yieldIfBlocked() {
 	}
 	if len(better) >= m.members.quorum() {
 		m.cfg.Log.Error("large messages do not pass between this member and the others, so it stops leading; check its network")
-		m.shunnedUntil = m.env.Now() + shunFor
+		m.noteGivingWay()
 		// Raft has no call to step down, but does so on hearing of a later term.
 		m.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &better[0].id, To: &m.id, Term: new(m.term + 1)})
 	}

@@ -18,6 +18,8 @@ type Progress struct {
 	Moving bool
 	// Received counts the bytes that have come, of whole messages or not. It starts again with each connection.
 	Received uint64
+	// Sent counts likewise the bytes that the other end has acknowledged, where the system tells.
+	Sent uint64
 }
 
 // StallLimit is how long a message may stand still before it counts as lost.

@@ -86,5 +86,5 @@ func (s *socket) progress() loop.Progress {
 		acknowledged, outstanding := s.Delivery()
 		s.out.note(now, acknowledged, outstanding)
 	}
-	return loop.Progress{Moving: min(now.Sub(s.in.shortAt), now.Sub(s.out.movedAt)) < loop.StallLimit, Received: s.in.received}
+	return loop.Progress{Moving: min(now.Sub(s.in.shortAt), now.Sub(s.out.movedAt)) < loop.StallLimit, Received: s.in.received, Sent: s.out.acknowledged}
 }

@@ -56,6 +56,7 @@ type Client struct {
 	// garbled is why the last message could not be read, or nil. Calls that fail meanwhile name it.
 	garbled error
 	detour  detour
+	crawl   crawl
 	traffic map[connection]*traffic
 	// These are nil unless StampCommands was called.
 	beforeCommand func()
@@ -210,6 +211,7 @@ func (c *Client) tick() {
 	now := c.env.Now()
 	c.timeCalls()
 	c.watchLargeMessages()
+	c.leaveCrawlingWay()
 	c.failWhere(func(pending *call) bool { return pending.expired })
 	for _, pending := range c.calls {
 		if pending.to != "" && pending.lost() {
@@ -221,6 +223,8 @@ func (c *Client) tick() {
 		c.ping(c.leader)
 	}
 	switch silence := now - c.heardAt; {
+	case c.leader == "" && now < c.crawl.turningUntil:
+		c.ping(c.crawl.better)
 	case len(c.calls) == 0:
 	case c.leader == "" || silence >= searchAfter:
 		c.ping(c.members...)
@@ -286,6 +290,10 @@ func (c *Client) Receive(m loop.Message) {
 		return
 	}
 	c.garbled = nil
+	if reply.ID == trialID {
+		c.onTrial(m.From)
+		return
+	}
 	if reply.Kind == NotLeader {
 		if hint := loop.Addr(reply.Body); hint != "" && !slices.Contains(c.members, hint) {
 			c.members = append(c.members, hint)
@@ -318,6 +326,9 @@ func (c *Client) Receive(m loop.Message) {
 		c.calls = slices.Delete(c.calls, i, i+1)
 		if pending.Kind == Commit {
 			c.detour.notePassed(m.From, Commit, c.env.Now())
+		}
+		if pending.isBulkStep() {
+			c.crawl.ways.Finished(c.env, m.From)
 		}
 		pending.done(reply.Body, reply.failure())
 	}

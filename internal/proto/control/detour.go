@@ -43,7 +43,8 @@ func (c *Client) passes(member loop.Addr) bool {
 }
 
 func (c *Client) avoids(member loop.Addr) bool {
-	return c.env.Now() < c.detour.choosingUntil && !c.passes(member)
+	now := c.env.Now()
+	return now < c.detour.choosingUntil && !c.passes(member) || now < c.crawl.turningUntil && member != c.crawl.better
 }
 
 // notePassed takes a member's reply to a step or a large ping.

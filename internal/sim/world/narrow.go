@@ -121,7 +121,7 @@ func (l *incarnation) flowsWith(other loop.Addr, lane loop.Lane) (in, out *flow)
 func (l *incarnation) Progress(with loop.Addr, lane loop.Lane) loop.Progress {
 	moving := func(f *flow) bool { return f.sent > 0 && l.world.now-f.movedAt < loop.StallLimit }
 	in, out := l.flowsWith(with, lane)
-	return loop.Progress{Moving: moving(in) || moving(out), Received: in.received}
+	return loop.Progress{Moving: moving(in) || moving(out), Received: in.received, Sent: out.received}
 }
 
 func (l *incarnation) HangUp(on loop.Addr, lane loop.Lane) {

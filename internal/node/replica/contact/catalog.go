@@ -122,6 +122,9 @@ func (c *Catalog) HasLeader() bool { return c.leader != "" }
 // Size returns how many members are known.
 func (c *Catalog) Size() int { return len(c.members) }
 
+// Members returns those that are known. The caller must not change them.
+func (c *Catalog) Members() []loop.Addr { return c.members }
+
 // Join takes the cluster that the node's data is of.
 func (c *Catalog) Join(cluster replication.ClusterID) { c.cluster = cluster }
 

@@ -28,11 +28,17 @@ type fetches struct {
 	timeout    time.Duration
 	// firstAt is when the first of those was sent, and took is how long the last reply took from then.
 	firstAt, took time.Duration
+	ways          loop.Ways
 }
 
-// awaited reports whether a reply may still be on its way.
+// awaited reports whether a reply may still be on its way. One that crawls is given up if another member may be faster.
 func (f *fetches) awaited() bool {
-	f.arriving()
+	if f.arriving() {
+		if better := f.ways.Leave(f.env, f.waits[0].With, loop.Bulk, f.catalog.Members()); better != "" {
+			f.catalog.UseFeeder(better)
+			f.forget()
+		}
+	}
 	return len(f.waits) > 0 && f.waits[len(f.waits)-1].Silence(f.env, 0) < f.timeout
 }
 
@@ -79,6 +85,7 @@ func (f *fetches) answered(size int) {
 		f.hangUp("")
 	}
 	f.took = min(f.env.Now()-f.firstAt, maxFetchTimeout)
+	f.ways.Finished(f.env, f.catalog.Feeder())
 	f.catalog.NoteFetch(f.took, size)
 	f.forget()
 }

@@ -27,6 +27,9 @@ type pageStream struct {
 	askAt   time.Duration
 	// wait names no address unless a node owes the page.
 	wait loop.Wait
+	// peers are the nodes among its sources. instead is the one to ask next, if the last crawled.
+	peers   []loop.Addr
+	instead loop.Addr
 	// source is a place in the list of sources. A lane whose usual source failed stays with another until fallbackUntil.
 	source        int
 	fallbackUntil time.Duration
@@ -44,9 +47,27 @@ type pager struct {
 	receivedAt time.Duration
 	// answered has, for each node, when the newest request that it has answered was sent.
 	answered map[loop.Addr]time.Duration
+	ways     loop.Ways
+	// left is the last source that was given up for crawling, at leftAt, and better is the one to ask in its place.
+	left, better loop.Addr
+	leftAt       time.Duration
+}
+
+// crawled reports whether the stream's source has been given up. That ends the request of every stream that shares its connection.
+func (p *pager) crawled(s *pageStream) bool {
+	if s.request == 0 || s.wait.With == "" {
+		return false
+	}
+	if better := p.ways.Leave(p.env, s.wait.With, loop.Bulk, s.peers); better != "" {
+		p.left, p.better, p.leftAt = s.wait.With, better, p.env.Now()
+	}
+	return s.wait.With == p.left && s.wait.Began < p.leftAt
 }
 
 func (p *pager) due(s *pageStream) bool {
+	if p.crawled(s) {
+		s.instead, s.wait, s.askAt = p.better, loop.Wait{}, 0
+	}
 	awaited := s.request != 0 && s.wait.With != "" && s.wait.Silence(p.env, p.answered[s.wait.With]) < pageTimeout+p.extraWait
 	return !awaited && p.env.Now() >= s.askAt
 }
@@ -71,7 +92,18 @@ func (p *pager) next(s *pageStream, sources []Source) Source {
 	if s.request != 0 {
 		s.source, s.fallbackUntil = s.source+1, now+sourceBackoff
 	}
+	s.peers = s.peers[:0]
+	for i, source := range sources {
+		if addr := AddrOf(source); addr != "" {
+			if s.peers = append(s.peers, addr); addr == s.instead {
+				s.source = i
+			}
+		}
+	}
 	s.request, s.askAt = p.env.Rand().Uint64()|1, now+pageTimeout+p.extraWait
+	if s.instead != "" { // Its first bytes may have to cross the same narrow link.
+		s.instead, s.askAt = "", s.askAt+2*pageTimeout
+	}
 	if s.wait = (loop.Wait{Lane: loop.Bulk, Began: now}); len(sources) == 0 {
 		return nil
 	}
@@ -83,6 +115,7 @@ func (p *pager) next(s *pageStream, sources []Source) Source {
 // received notes that a page has arrived, and paces the next.
 func (p *pager) received(s *pageStream, size int) {
 	p.copied.Add(float64(size))
+	p.ways.Finished(p.env, s.wait.With)
 	p.endWait(s)
 	now := p.env.Now()
 	wait := p.pacer.PageWait(now)
