@@ -8,8 +8,8 @@ import (
 const (
 	// A way is judged once data has moved on it for judgeAfter without a break. One that is not watched for watchGap has had a break.
 	judgeAfter, watchGap = 2 * time.Second, 500 * time.Millisecond
-	// Under crawlRate bytes a second, a transfer is given up for a better way. So the first try wastes a MiB at most.
-	crawlRate = 512 << 10
+	// Under crawlRate bytes a second, a transfer is given up for a better way. A faster one would waste too much of what it has carried.
+	crawlRate = 256 << 10
 	// A way is better than another if it is betterBy times as fast.
 	betterBy = 4
 	// A rate counts for rememberFor, and then until a transfer finishes.

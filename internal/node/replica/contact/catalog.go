@@ -26,6 +26,8 @@ const (
 	slowFetches = 8
 	// A feed of bulkFeed bytes is slow from any member. Only a bulk load has one in every round.
 	bulkFeed = 512 << 10
+	// After such a feed that took slowFeed, the next comes from another member. Between feeds, trying one wastes nothing.
+	slowFeed = 2 * time.Second
 	// A node leaves the leader at most once in leavePeriod. If it is back so soon, the others cannot feed it, and each try costs a timeout.
 	leavePeriod = 30 * time.Second
 )
@@ -272,7 +274,7 @@ func (c *Catalog) NoteFetch(took time.Duration, size int) {
 		if c.slowFetches++; c.slowFetches >= slowFetches {
 			c.NextFeeder()
 		}
-	case n > 1 && c.members[c.feeder%n] == c.leader && c.env.Now() >= c.leaveAt:
+	case n > 1 && (took >= slowFeed || c.members[c.feeder%n] == c.leader && c.env.Now() >= c.leaveAt):
 		c.leaveAt = c.env.Now() + leavePeriod
 		c.feeder, c.slowFetches = c.feeder+1+c.env.Rand().IntN(n-1), 0
 	}

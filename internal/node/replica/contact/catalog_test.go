@@ -147,3 +147,11 @@ func TestANodeThatOnlyTheLeaderCanFeedSeldomTriesTheOthers(t *testing.T) {
 		t.Errorf("it left the leader %d times in a minute", tries)
 	}
 }
+
+func TestANodeTriesAnotherMemberAfterASlowFeed(t *testing.T) {
+	_, c := ledByM2(t)
+	c.UseFeeder("m1")
+	if c.NoteFetch(slowFeed, bulkFeed); c.Feeder() == "m1" {
+		t.Error("it stays")
+	}
+}
