@@ -14,8 +14,8 @@ const (
 	// blockedTicks is how long it may bring nothing.
 	blockedTicks = 5 * secondTicks
 	// While no message on it is within lateBulk of the other lane, it must bring busyBulk bytes in blockedTicks, whole messages
-	// or not. Less is a crawl, and no overload. A link of 2 Mbit/s brings each of two members almost twice that.
-	lateBulk, busyBulk = 2 * time.Second, 320 << 10
+	// or not. Less is a crawl, and no overload. A link of 2 Mbit/s brings each of two members more, and one of 1 Mbit/s less, even if shared unevenly.
+	lateBulk, busyBulk = 2 * time.Second, 440 << 10
 	// For lenientFor after a member has given way for a link that crawled, it takes no other for crawling. So the lead does not circle among equally slow links.
 	lenientFor = 10 * time.Minute
 	// A link that takes crawledBytes in crawledTicks crawls. One that takes less passes no large message.
