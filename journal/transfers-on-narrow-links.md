@@ -21,7 +21,7 @@ A transfer that only crawls [tries another way](bugs/slow-way-is-never-left.md).
 | Repeat only after a new connection | Not built. A member that hangs keeps its connection, and members drop requests without a word. |
 | Smaller feeds after each timeout | Not built. It needs a new field, and only moves the rate at which the flood begins. |
 | Small messages pass large ones within a connection | Not built. It needs new frames, and they would still wait in the kernel's buffer. |
-| Any byte shows that a leader's link is sound | Not built. It would bring back [the leader with 100 kB/s](bugs/slow-leader-stays.md). The floor fell from 205 to 64 KiB/s instead, and the lead moves only once among links that are all below it. |
+| Any byte shows that a leader's link is sound | Not built. It would bring back [the leader with 100 kB/s](bugs/slow-leader-stays.md). The floor fell from 205 to 88 KiB/s instead, and the lead moves only once among links that are all below it. |
 | Fail a call once a call that began 8 s later is answered | Failed in the simulation. A lost query failed in the moment that it was found lost, before its repeat could be answered. |
 | Both ends hang up after 2 s without a heartbeat, as before | A stall of 1.1 s then cost the feeds under way: 1.28 times the bytes at 20 Mbit/s, and 1.30 at 2. With 10 s at the end that replies, 1.02 and 1.07. |
 
