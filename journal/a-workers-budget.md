@@ -23,6 +23,7 @@ Package `budget` derives a *share*, a sixteenth of the process's real memory, an
 - The oldest round goes first, until it has had 32 MiB. A quarter is for rounds that have asked for little, newest first. About 25 advertisements need no wait at all.
 - A walk asks for four times what its last stretch took, so a slow publisher holds little.
 - A round that has held one batch for 30 s ends if others wait. Without that, a backlog behind eight slow publishers waited 3.5 hours of simulated time.
+- A chain that waits for its publisher [yields to a prompter one](bugs/slow-backlogs-hold-up-others.md).
 
 ## The numbers
 

@@ -171,6 +171,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [hamt-restarts-at-each-refusal](hamt-restarts-at-each-refusal.md) | A HAMT never got past a rate limit that answers 403. |
 | [hand-over-holds-up-changes](hand-over-holds-up-changes.md) | A hand-over whose groups had failed held up takedowns in every group. |
 | [hand-over-to-lagging-member](hand-over-to-lagging-member.md) | A slow leader handed over to a member that was far behind. |
+| [hanging-crowd-holds-up-others](hanging-crowd-holds-up-others.md) | Publishers that hung held up a sound one that was once late. |
 | [healthy-with-dead-worker](healthy-with-dead-worker.md) | Status said Healthy with a dead worker, or with one or two members. |
 | [helia-hides-errors](helia-hides-errors.md) | Through Helia, a failed lookup looked like content that nobody has. |
 | [history-lacks-forget](history-lacks-forget.md) | The history lacked `front forget`. |
@@ -437,6 +438,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [skip-undone-after-handover](skip-undone-after-handover.md) | A skipped advertisement came back after another of its provider's chains had gone on. |
 | [skipped-pieces-lost-at-reset](skipped-pieces-lost-at-reset.md) | The committed pieces of a skipped advertisement were lost at a reset or a reindex. |
 | [slow-answers-keep-frozen-relay](slow-answers-keep-frozen-relay.md) | Slow answers kept lookups at a frozen relay. |
+| [slow-backlogs-hold-up-others](slow-backlogs-hold-up-others.md) | Slow publishers' backlogs held up a sound one. |
 | [slow-copies-evict-each-other](slow-copies-evict-each-other.md) | Slow copies cut off each other's downloads. |
 | [slow-follower-copies](slow-follower-copies.md) | A member whose link is slower than the log grows copied the table again and again. |
 | [slow-leader-stays](slow-leader-stays.md) | A leader with a slow link or slow reads kept the lead. |

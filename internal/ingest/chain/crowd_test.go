@@ -253,3 +253,37 @@ func TestSlowPublishersThatHoldAllMemoryPassItOn(t *testing.T) {
 		c.wantState(wire.Acknowledged, other.head)
 	})
 }
+
+func TestSlowPublishersYieldMemoryToAPromptOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t, 4<<20, 10*time.Millisecond)
+		var slow []*crowdSource
+		for i := range 16 {
+			s := c.source(fmt.Sprint(i))
+			s.batches, s.stall = false, 8*time.Second
+			for n := range 260 {
+				s.publish(wire.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte("m"), Entries: c.link([]int{n})})
+			}
+			slow = append(slow, s)
+		}
+		for _, s := range slow {
+			c.load(t.Context(), s, nil)
+		}
+		time.Sleep(time.Minute)
+		for _, ads := range []int{60, 1000} {
+			if inHand, waiting := c.turns.AdsInHand(); waiting == 0 {
+				t.Errorf("no chain waits for memory, with %d bytes in hand", inHand)
+			}
+			prompt := c.source(fmt.Sprint("prompt", ads))
+			prompt.updates(ads)
+			if took := <-c.load(t.Context(), prompt, nil); took > 10*time.Second {
+				t.Errorf("%d advertisements of a prompt publisher took %v", ads, took)
+			}
+		}
+		c.wantAllFree()
+		for _, s := range slow {
+			c.wantState(wire.Acknowledged, s.head)
+		}
+	})
+}

@@ -26,6 +26,8 @@ type budget struct {
 	// requests are all that a caller waits for. One to an address that has left the last unanswered first needs a place among
 	// the unanswered, which are fewer. So publishers that hang leave connections for the others.
 	unanswered, requests pool
+	// secondTries are fewer too. An address does not count as unanswered until its second try has failed or lost its place.
+	secondTries secondTries
 	// A body keeps its place until it is decoded. One from a stranger first needs a place among the strangers',
 	// which are fewer: whoever announces an address chooses the publisher whose share it uses.
 	strangersUsual, usualBodies, strangersLarge, largeBodies pool
@@ -36,7 +38,8 @@ type budget struct {
 func newBudget(b shares.Budget) *budget {
 	scaled := func(places int) pool { return pool{free: max(places*(min(b.Share, fullShare)>>20)/(fullShare>>20), 1)} }
 	return &budget{
-		fallbacks: pool{free: min(b.Connections/4, 1024)}, unanswered: pool{free: b.Connections / 2}, requests: pool{free: b.Connections},
+		fallbacks: pool{free: min(b.Connections/4, 1024)}, requests: pool{free: b.Connections},
+		unanswered: pool{free: b.Connections * 3 / 8}, secondTries: secondTries{places: b.Connections / 4},
 		strangersUsual: scaled(32), usualBodies: scaled(96), strangersLarge: scaled(4), largeBodies: scaled(16), trees: scaled(2),
 	}
 }

@@ -51,7 +51,7 @@ type candidate struct {
 	adBatches, entryBatches batchOffer
 
 	pacer pacer
-	// unanswered is whether the last request timed out.
+	// unanswered is whether the last request timed out, or its second try lost its place.
 	unanswered atomic.Bool
 	// slowest is about the longest that a recent answer took to start, in nanoseconds.
 	slowest atomic.Int64

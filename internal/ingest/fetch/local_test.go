@@ -142,3 +142,51 @@ func TestPublishersThatHangLeaveConnectionsForAnother(t *testing.T) {
 		polls.Wait()
 	})
 }
+
+func TestALateAnswerDoesNotWaitBehindPublishersThatHang(t *testing.T) {
+	for _, name := range []string{"head", "entries"} {
+		synctest.Test(t, func(t *testing.T) {
+			const connections, late = 16, 1500 * time.Millisecond
+			c := newChain(cid.DagJSON)
+			c.extend()
+			chunk := c.chunks(hashes(5), 5)
+			s := newSites(t, c, 2)
+			s.network.budget = newBudget(shares.Budget{Share: fullShare, Connections: connections})
+			s.set(1, c.at(adPath))
+			var crowd []*Client
+			for i := range 5 * connections {
+				crowd = append(crowd, s.network.Client(c.id, s.addrs[1]))
+				must(crowd[i].Head(t.Context(), c.head))
+			}
+			s.set(1, hang)
+			ctx, stop := context.WithCancel(t.Context())
+			var polls sync.WaitGroup
+			for _, client := range crowd {
+				polls.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = client.Head(ctx, cid.Undef)
+					}
+				})
+			}
+			time.Sleep(30 * time.Second)
+			s.set(0, func(w http.ResponseWriter, r *http.Request) {
+				time.Sleep(late)
+				c.at(adPath)(w, r)
+			})
+			began := time.Now()
+			if name == "head" {
+				must(s.Head(ctx, c.head))
+			} else {
+				must(s.Entries(chunk, Retry).Read(ctx, nil))
+			}
+			if took := time.Since(began); took > time.Second+late {
+				t.Errorf("%s took %v", name, took)
+			}
+			stop()
+			polls.Wait()
+			if b := s.network.budget; b.requests.free != connections || b.secondTries.cancels.Len() > 0 {
+				t.Errorf("%d connections are free, and %d second tries go on", b.requests.free, b.secondTries.cancels.Len())
+			}
+		})
+	}
+}

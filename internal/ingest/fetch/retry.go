@@ -46,6 +46,7 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 		wait = min(max(4*time.Duration(a.slowest.Load()), n.timeout/10), n.timeout)
 	}
 	var firstFailure time.Time
+	second := false
 	for {
 		given, err := a.pacer.acquire(ctx, place, longest)
 		if err != nil {
@@ -57,12 +58,25 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 			return body{}, err
 		}
 		began := time.Now()
-		got, err := a.try(ctx, r, wait, proven)
+		trying, end := ctx, func() {}
+		if second {
+			trying, end = n.budget.secondTries.begin(ctx)
+		}
+		got, err := a.try(trying, r, wait, proven)
+		end()
 		connection.release()
+		if second = false; err != nil && errors.Is(context.Cause(trying), errDisplaced) {
+			a.unanswered.Store(true)
+			a.pacer.release()
+			continue
+		}
 		status, _ := errors.AsType[*statusError](err)
 		status = cmp.Or(status, &statusError{})
 		limited, silent := status.rateLimited(), errors.Is(err, errNoAnswer)
-		if ctx.Err() == nil || time.Since(began) >= n.timeout/10 {
+		// A try that has used up much time is not followed by another before the caller hears of it.
+		last := r.effort == Once || errors.Is(err, errPending) || silent && wait == n.timeout || time.Since(began) > n.timeout*3/2
+		second = silent && !last && ctx.Err() == nil && !a.unanswered.Load()
+		if !second && (ctx.Err() == nil || time.Since(began) >= n.timeout/10) {
 			a.unanswered.Store(silent || ctx.Err() != nil || errors.Is(err, ErrUnreachable) && time.Since(began) >= wait)
 		}
 		// An address that has never delivered may not be a publisher's at all.
@@ -87,8 +101,7 @@ func (a *candidate) get(ctx context.Context, r request) (body, error) {
 			budget = longest
 		}
 		switch {
-		// A try that has used up much time is not followed by another before the caller hears of it.
-		case r.effort == Once, errors.Is(err, errPending), silent && wait == n.timeout, time.Since(began) > n.timeout*3/2:
+		case last:
 			return body{}, err
 		case silent: // whatever has cut one idle connection has cut the others too
 			wait, r.newConn = n.timeout, true

@@ -167,6 +167,7 @@ func (b *builder) applyBatch() error {
 		b.jobs[0] = nil
 	}
 	b.draft.segments += present.segments
+	b.round.Claim.Advanced(len(b.later) == 0)
 	return nil
 }
 

@@ -1,9 +1,11 @@
 package apply
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
+	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 )
 
 // A chain whose publisher sends nothing usable keeps its turn for quickFetch if another wants it, and otherwise for slowFetch.
@@ -51,6 +53,7 @@ func (b *builder) stepsSize() int {
 }
 
 // awaitPublisher runs wait, which waits for a fetch. Neither other chains nor this one's earlier advertisements should wait long for that.
+// It returns round.ErrPaused if a prompter chain needs the memory.
 func (b *builder) awaitPublisher(wait func()) error {
 	if b.round.Turns == nil {
 		wait()
@@ -75,6 +78,16 @@ func (b *builder) awaitPublisher(wait func()) error {
 		return err
 	}
 	b.giveTurn() // which sending may have taken again
-	<-done
-	return nil
+	for ticker.Reset(slowFetch); ; {
+		select {
+		case <-done:
+			return nil
+		case <-ticker.C:
+		}
+		if b.round.Claim.Stalled(slowFetch); b.span == nil && b.round.Claim.Yields() {
+			b.stopFetching()
+			<-done
+			return cmp.Or(b.commitOps(), round.ErrPaused)
+		}
+	}
 }

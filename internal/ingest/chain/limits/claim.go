@@ -3,6 +3,7 @@ package limits
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	seniority = 32 << 20
 	// LongestHold is how long a round may go on with what it has been given, while others wait.
 	LongestHold = 30 * time.Second
+	// A chain that has stalled for less than briefStall counts as prompt. All that have for longestStall are alike.
+	briefStall, longestStall = time.Second, time.Minute
 	// idleAfter is how long a round waits before it drops what only saves time.
 	idleAfter = time.Second
 )
@@ -27,15 +30,24 @@ const (
 //
 // A round waits for it only while it holds none of it and no turn, so there is no deadlock. The round that asked first goes
 // first, so a crowd of backlogs finishes a few at a time. A quarter is for young rounds, newest first, so that a quiet chain passes that crowd.
+//
+// That order holds among chains whose publishers are alike. A chain that has stalled much longer than another goes after it, and yields to it.
 type adMemory struct {
 	mu               sync.Mutex
 	common, reserved part
 	tickets          uint64
-	waiting          []*Claim // sorted by ticket
+	waiting          []*Claim // sorted by rank and ticket
 	young            []*Claim // those of waiting that are young, likewise
 }
 
-type part struct{ used, size int }
+// Of a part's used bytes, yielded are about to be given back.
+type part struct{ used, yielded, size int }
+
+// A Stall is how long a chain has lately kept advertisements in hand while it waited for its publisher. It outlives a round.
+type Stall time.Duration
+
+// rank is 0 for a prompt chain, and one more for each fourfold stall.
+func (s Stall) rank() int { return (bits.Len64(uint64(time.Duration(s)/briefStall)) + 1) / 2 }
 
 // fits is true of any size in an empty part.
 func (p *part) fits(n int) bool { return p.used == 0 || p.used+n <= p.size }
@@ -46,6 +58,9 @@ type Claim struct {
 	// held is in bytes. All but LightAds of them are charged to from.
 	held int
 	from *part
+	// yields is how much of that it has agreed to give back.
+	yields int
+	stall  *Stall
 	// asked counts the bytes of the round, and given those since it got its ticket.
 	asked, given int
 	ticket       uint64
@@ -57,11 +72,11 @@ type Claim struct {
 }
 
 // NewClaim returns a Claim that holds nothing. All that it takes must be given back.
-func (t *Turns) NewClaim() *Claim {
+func (t *Turns) NewClaim(stall *Stall) *Claim {
 	if t == nil {
 		return nil
 	}
-	return &Claim{memory: &t.ads, from: &t.ads.common}
+	return &Claim{memory: &t.ads, from: &t.ads.common, stall: stall}
 }
 
 // AdsInHand returns how much of the share for advertisements is in use, and how many rounds wait for it.
@@ -104,7 +119,7 @@ func (c *Claim) Take(ctx context.Context, n int, idle func()) error {
 	m.change(func() {
 		c.ask(n)
 		c.wanted, c.granted = n, make(chan struct{})
-		if m.waiting = enqueue(m.waiting, c); c.asked <= youth {
+		if m.waiting = enqueue(m.waiting, c); c.asked <= youth && c.stall.rank() == 0 {
 			m.young = enqueue(m.young, c)
 		}
 	})
@@ -144,6 +159,52 @@ func (c *Claim) Overdue() bool {
 	return len(c.memory.waiting) > 0
 }
 
+// Stalled notes that the round has waited so much longer for its publisher.
+func (c *Claim) Stalled(d time.Duration) {
+	if c != nil && c.held > LightAds {
+		*c.stall = min(*c.stall+Stall(d), Stall(longestStall))
+	}
+}
+
+// Advanced notes that the round has applied a batch, which halves the chain's stall, or all of its backlog, which clears it.
+func (c *Claim) Advanced(toEnd bool) {
+	if c == nil {
+		return
+	}
+	if *c.stall /= 2; toEnd {
+		*c.stall = 0
+	}
+}
+
+// Yields reports whether the round must end, because a much prompter chain needs what it holds. No more rounds are told so than are needed.
+func (c *Claim) Yields() bool {
+	if c == nil || c.held <= LightAds {
+		return false
+	}
+	m, p := c.memory, c.from
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	next := m.waiting
+	if p == &m.reserved {
+		next = m.young[max(len(m.young)-1, 0):]
+	}
+	if len(next) == 0 || *c.stall < 4**next[0].stall+Stall(briefStall) || c.stall.rank() <= next[0].stall.rank() {
+		return false
+	}
+	// Those in line after the first may be as prompt.
+	wanted := 0
+	for _, w := range next {
+		if wanted += w.wanted; w.stall.rank() > next[0].stall.rank() {
+			break
+		} else if p.used-p.yielded+wanted > p.size {
+			c.yields = c.held - LightAds
+			p.yielded += c.yields
+			return true
+		}
+	}
+	return false
+}
+
 // change runs f, and then grants what fits.
 func (m *adMemory) change(f func()) {
 	m.mu.Lock()
@@ -180,7 +241,9 @@ func enqueue(queue []*Claim, c *Claim) []*Claim {
 }
 
 func placeIn(queue []*Claim, c *Claim) (int, bool) {
-	return slices.BinarySearchFunc(queue, c, func(a, b *Claim) int { return cmp.Compare(a.ticket, b.ticket) })
+	return slices.BinarySearchFunc(queue, c, func(a, b *Claim) int {
+		return cmp.Or(cmp.Compare(a.stall.rank(), b.stall.rank()), cmp.Compare(a.ticket, b.ticket))
+	})
 }
 
 func (c *Claim) ask(n int) {
@@ -194,4 +257,6 @@ func (c *Claim) ask(n int) {
 func (c *Claim) add(n int) {
 	c.from.used += max(c.held+n, LightAds) - max(c.held, LightAds)
 	c.held += n
+	left := min(c.yields, max(c.held-LightAds, 0))
+	c.from.yielded, c.yields = c.from.yielded-c.yields+left, left
 }

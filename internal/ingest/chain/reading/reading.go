@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/chain/apply"
 	"github.com/hushdex/hushdex/internal/ingest/chain/backlog"
 	"github.com/hushdex/hushdex/internal/ingest/chain/inherited"
+	"github.com/hushdex/hushdex/internal/ingest/chain/limits"
 	"github.com/hushdex/hushdex/internal/ingest/chain/round"
 	"github.com/hushdex/hushdex/internal/ingest/chain/silence"
 	"github.com/hushdex/hushdex/internal/ingest/chain/steps"
@@ -39,6 +40,7 @@ type Config struct {
 
 // A Reading has what one round leaves to the next. All of it can be had again from the ledger and the publisher.
 type Reading struct {
+	stall   limits.Stall
 	ahead   *ahead.Reader
 	spools  backlog.Spools
 	backlog *backlog.Backlog
@@ -94,7 +96,7 @@ type Round struct {
 // It always returns a Round, which must be ended, but only one without an error may be run.
 func (g *Reading) Begin(ctx context.Context, cfg Config, limit time.Duration) (*Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round.Round{World: cfg.World, Ctx: ctx, Began: cfg.World.Runtime.Now(), Ahead: g.ahead, Turn: cfg.World.Turns.NewTurn(), Claim: cfg.World.Turns.NewClaim()}
+	r := &round.Round{World: cfg.World, Ctx: ctx, Began: cfg.World.Runtime.Now(), Ahead: g.ahead, Turn: cfg.World.Turns.NewTurn(), Claim: cfg.World.Turns.NewClaim(&g.stall)}
 	if limit > 0 {
 		r.Until = r.Began.Add(limit)
 	}
