@@ -428,6 +428,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [settings-silently-misread](settings-silently-misread.md) | Settings were silently misread. |
 | [shared-block-stops-chain](shared-block-stops-chain.md) | One block in 40,000 contexts stopped an honest provider. |
 | [shared-work-panic-ends-process](shared-work-panic-ends-process.md) | A panic in the work that lookups share ended the process. |
+| [short-backlogs-kill-worker](short-backlogs-kill-worker.md) | Thousands of short backlogs with long fields got a worker killed. |
 | [sick-node-stalls-move](sick-node-stalls-move.md) | One node that could not write kept a move from ending. |
 | [silent-provider-shows-again](silent-provider-shows-again.md) | A late permission brought a silent provider back into answers. |
 | [silent-worker-empties-stock-answers](silent-worker-empties-stock-answers.md) | While one worker hung, IPNI's own reader said nobody. |

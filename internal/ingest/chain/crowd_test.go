@@ -287,3 +287,40 @@ func TestSlowPublishersYieldMemoryToAPromptOne(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdOfShortBacklogsWithLongFieldsStaysWithinItsShare(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const chains, ads, share = 60, 12, 512 << 10
+		var addrs []string
+		for i := range 100 {
+			addrs = append(addrs, fmt.Sprintf("/dns4/server-%d.provider.example.org/tcp/443/https", i))
+		}
+		c := newCrowd(t, share, 10*time.Second)
+		var all []*crowdSource
+		for i := range chains {
+			s := c.source(fmt.Sprint(i))
+			s.batches, s.stall = false, 150*time.Millisecond
+			for n := range ads {
+				s.publish(wire.Ad{ContextID: []byte("c"), Metadata: fmt.Append(nil, n), Addrs: addrs, Entries: c.link([]int{n})})
+			}
+			all = append(all, s)
+		}
+		for _, s := range all {
+			c.load(t.Context(), s, nil)
+		}
+		most := 0
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			inHand, _ := c.turns.AdsInHand()
+			most = max(most, inHand)
+		}
+		if most == 0 || most > share {
+			t.Errorf("up to %d bytes were in hand, with a share of %d", most, share)
+		}
+		c.wantAllFree()
+		for _, s := range all {
+			c.wantState(wire.Acknowledged, s.head)
+		}
+	})
+}

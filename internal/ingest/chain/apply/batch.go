@@ -17,10 +17,7 @@ import (
 const BatchesAhead = 3
 
 // adCost is about the memory of an advertisement in a batch, with its verdict, its job and its op. Its fields take twice their size beside that.
-const (
-	adCost      = 2 << 10
-	usualFields = 256
-)
+const adCost = 2 << 10
 
 // A batch is a segment, or several short ones, that is being put to the ledger.
 type batch struct {
@@ -54,18 +51,6 @@ func readBatch(from *backlog.Backlog, segments []backlog.Segment) *batch {
 	return b
 }
 
-// expectedCharge is about that of the batch that begins with the first of segments.
-func expectedCharge(segments []backlog.Segment) int {
-	ads := segments[0].Len()
-	for _, s := range segments[1:] {
-		if ads+s.Len() > backlog.SegmentAds {
-			break
-		}
-		ads += s.Len()
-	}
-	return ads * (adCost + 2*usualFields)
-}
-
 // wanted returns the entries that the verdicts say are to be fetched.
 func (b *batch) wanted() (roots []cid.Cid) {
 	for i, v := range b.verdicts {
@@ -92,15 +77,19 @@ func (b *builder) loadAhead() {
 	for _, next := range b.ahead {
 		rest = rest[next.segments:]
 	}
-	for len(b.ahead) < BatchesAhead && len(rest) > 0 && b.round.Claim.TryTake(expectedCharge(rest)) {
-		rest = rest[b.load(rest).segments:]
+	for len(b.ahead) < BatchesAhead && len(rest) > 0 {
+		next := readBatch(b.backlog, rest) // Only that tells its size.
+		if !b.round.Claim.TryTake(next.charge) {
+			return
+		}
+		b.load(next)
+		rest = rest[next.segments:]
 	}
 }
 
-// load begins to load the batch that begins with the first of segments. Its expectedCharge must have been taken.
-func (b *builder) load(segments []backlog.Segment) *batch {
-	next, bundled := readBatch(b.backlog, segments), b.wantsBundles()
-	b.round.Claim.Adjust(next.charge - expectedCharge(segments))
+// load begins to load a batch, whose charge must have been taken.
+func (b *builder) load(next *batch) {
+	bundled := b.wantsBundles()
 	next.verdicts = b.round.Judged.Of(b.round.Now(), next.ads)
 	next.loaded = b.round.Runtime.Start(func() {
 		if next.verdicts == nil {
@@ -114,7 +103,6 @@ func (b *builder) load(segments []backlog.Segment) *batch {
 		}
 	})
 	b.ahead = append(b.ahead, next)
-	return next
 }
 
 // awaitBatch loads the next batch, if there has been no memory for that. The builder waits for it empty-handed.
@@ -122,7 +110,8 @@ func (b *builder) awaitBatch() error {
 	if len(b.ahead) > 0 {
 		return nil
 	}
-	switch charge := expectedCharge(b.later); {
+	next := readBatch(b.backlog, b.later)
+	switch charge := next.charge; {
 	case b.round.Claim.TryTake(charge):
 	case b.span != nil: // which cannot be put down, and ends within a step
 		b.round.Claim.Adjust(charge)
@@ -135,9 +124,11 @@ func (b *builder) awaitBatch() error {
 		if err := b.round.AwaitMemory(charge); err != nil {
 			return err
 		}
+		next = readBatch(b.backlog, b.later) // The first copy is garbage during the wait.
+		b.round.Claim.Adjust(next.charge - charge)
 		b.draft.begun = b.round.Now()
 	}
-	b.load(b.later)
+	b.load(next)
 	return nil
 }
 
