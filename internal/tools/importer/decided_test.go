@@ -70,6 +70,18 @@ func TestAnUnlistingUnderEarlierRulesIsADecision(t *testing.T) {
 	}
 }
 
+func TestAPublisherThatIsRevokedAndAllowedAgainUnlistsNobody(t *testing.T) {
+	catalog, allow := ledgertest.New(t, index.Compact), standing(operator.Allowed)
+	for _, verb := range []operator.Verb{operator.AllowPublisher, operator.RevokePublisher, operator.AllowPublisher} {
+		if err := ledgertest.Send(catalog, auth.Admin, &operator.Command{Verb: verb, Peer: allow.Peer, Publisher: "host"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if overruled, err := give(t.Context(), catalog.Client(auth.Admin), []operator.Command{allow}); err != nil || len(overruled) > 0 {
+		t.Errorf("got %v, %v", overruled, err)
+	}
+}
+
 func TestAnImportWaitsForTheRulesThatProtectDecisions(t *testing.T) {
 	catalog, rules := ledgertest.New(t, index.Compact), wire.NewestRules()
 	rules.Version = version.Seventh

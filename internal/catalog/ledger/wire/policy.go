@@ -33,9 +33,9 @@ const delisted = operator.Denied + 1
 // Undecided reports whether the operator has said nothing of the peer's standing.
 func (p *Policy) Undecided() bool { return p.Standing == operator.Unlisted && !p.WasUnlisted() }
 
-// WasUnlisted reports whether the operator has made the peer Unlisted. Earlier rules only counted that, as a narrowing that no publisher explains.
+// WasUnlisted reports whether the operator has made the peer Unlisted. Earlier rules only counted that as a narrowing, which shows it if no publisher was ever named.
 func (p *Policy) WasUnlisted() bool {
-	return p.Delisted || p.Standing == operator.Unlisted && p.Narrowings > uint64(len(p.Revoked)+len(p.ServeOnly))
+	return p.Delisted || p.Standing == operator.Unlisted && p.Narrowings > 0 && len(p.Publishers)+len(p.Revoked) == 0
 }
 
 func (p *Policy) Code(c *coding.Coder) {
