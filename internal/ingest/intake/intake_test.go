@@ -139,6 +139,12 @@ func TestAQuietPublisherPassesAFlood(t *testing.T) {
 		if err := r.announce(-1, 0); err != nil || time.Since(began) > 2*r.commitTakes || r.Waiting() < 2000 {
 			t.Errorf("it got %v after %v, ahead of %d others", err, time.Since(began), r.Waiting())
 		}
+		time.Sleep(r.commitTakes) // The next full batch has then just been sent.
+		synctest.Wait()
+		began = time.Now()
+		if err := r.announce(-2, 0); err != nil || time.Since(began) > 3*r.commitTakes || r.Waiting() < 2000 {
+			t.Errorf("behind a full batch and its pause, it got %v after %v, ahead of %d others", err, time.Since(began), r.Waiting())
+		}
 		flood.Wait()
 	})
 }
