@@ -141,7 +141,7 @@ Seen, and not fixed:
 - Of 844 cases in `test/finds` that ran at 3cf3873b on a crowded machine, five did not hold and are not explained. `guards/overloaded-front-answers-late` and `clients/dead-group-storms-nginx BALANCER=haproxy` also fail under such load at 299ca18c. `guards/overload-stalls-ingestion` acknowledged too little. `publish/check-outlasts-memory` and `tools/forgotten-removal-shows-old-metadata` ran out of time in their set-up. `clients/slow-node-keeps-large-answer` failed one run of two besides. That sweep did not reach `catalog/`, `store/` and a few others.
 - A preview of a move misses the entries that nodes have not flushed, for some seconds after a burst.
 - `chains/random-chains SEED=72 ROUNDS=14 F=all SECS=150` failed six of seven runs, mostly on a build with immediate upkeep. A rebuild asked for `--accept`, and one refusal by `catalog open` was not traced. At 299ca18c three runs held. With seed 11 the same symptom was the generator's fault, and is mended: it ordered a rebuild while a new chain waited for its order, which means that the chain is the older one. We do not know that seed 72 had that cause.
-- A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time. From reading, IPNI's `/metadata` retries past a cap.
+- A reader that alternates pauses and bursts gets up to 1.5 s of its cap at every server each time.
 - Announces of several KiB can starve each other at a far catalog.
 - A reader of two copies cannot start while one is down, since that URL might be the index's.
 - `chains/deletion-cases` once failed all 23 cases on an overloaded machine, as if its whole cluster had ended. It held in four further runs, and the cause is unknown.
@@ -152,3 +152,30 @@ Thinly tested:
 - Floors across several servers have run only in the simulation.
 - A draft that is half merged when the version rises has run only on tapes.
 - No pod has failed during a roll of the Helm chart.
+
+## Since the fixes to 7273c2bc
+
+From reading, unless a line says otherwise. Possible losses, wrong answers and holes:
+
+- Nodes take a notice's list of members before they check its cluster, so a drill's leader might capture real nodes while the real leader is slow.
+- A backup's old record of silence may also count after `catalog restore --archive --accept-rollback`.
+- A bucket's listing that comes back as an HTML page with status 200 is taken for an empty one, and so "proves" a 404.
+- `Wait` on a removal may return while a lost branch's first stage is still being committed.
+- A server of ab2859b0 that returned after `raise-version` served the records without a key, in one run.
+- A denied host's providers stay listed, and their removals are not read.
+- Listings of providers, policies, denials and history are read from the live table, and are not of one state.
+
+Waits:
+
+- A publisher whose former host name no longer resolves counts as the worker's own failure if no other publisher has a name. That may block its forks and postponed entries.
+- A new worker beside members of 7273c2bc stayed on a link of 1 Mbit/s, in three runs of three.
+- A worker that goes through a follower repeats its queries if the narrow link is between that follower and the leader.
+- Unfinished replacements cost their square: with the index down, 1,000 took 7 s to publish and 5,000 took 98 s.
+- `settings set replace-after 1ms` is accepted, and healthy nodes are then replaced again and again.
+- Strangers' queries share the leader's queues with those of ingestion.
+
+Thinly tested:
+
+- `limits/announces-outrun-the-sweep` once held without its fix, since only one member's disk filled.
+- `clients/exports-slow-a-refill` showed its bug once on shared cores.
+- The archive's and the exporter's transfers have not run on narrow links with real delay.
