@@ -29,10 +29,10 @@ type crawl struct {
 
 func (c *call) isBulkStep() bool { return c.Kind == Commit && c.try.Lane == loop.Bulk }
 
-// leaveCrawlingWay runs at each tick. An operator's command keeps its way.
+// leaveCrawlingWay runs at each tick. An operator's command keeps its way. The stamp may be read only while a step is under way.
 func (c *Client) leaveCrawlingWay() {
 	w, now := &c.crawl, c.env.Now()
-	if c.leader == "" || c.stamp != nil || !slices.ContainsFunc(c.calls, (*call).isBulkStep) || w.onTrial != "" && now-w.trialAt < trialFor {
+	if c.leader == "" || !slices.ContainsFunc(c.calls, (*call).isBulkStep) || c.stamp != nil || w.onTrial != "" && now-w.trialAt < trialFor {
 		return
 	}
 	switch better, known := w.ways.Choose(c.env, c.leader, loop.Bulk, c.members); {
